@@ -9,7 +9,10 @@ use kvkeep_protocol::{
     objects::{CopyAt, Lead, NoRoom, NotKept, Stored},
 };
 
-use crate::{choice::Chosen, encryption::{self, MAX_ENCRYPTED_BYTES, Secret}};
+use crate::{
+    choice::Chosen,
+    encryption::{self, MAX_ENCRYPTED_BYTES, Secret},
+};
 
 /// A call, with the sizes of its buffers. The buffers stay with the driver.
 #[derive(Clone, Debug)]

@@ -91,7 +91,16 @@ impl Machine {
             largest_block: 0,
             fill_random: Box::new(fill_random),
         };
-        Self { process, groups: vec![Group::new(salt)], connections: BTreeMap::new(), disks: BTreeMap::new(), lends_in: 0, calls: BTreeMap::new(), timers: BTreeSet::new(), last_call: 0 }
+        Self {
+            process,
+            groups: vec![Group::new(salt)],
+            connections: BTreeMap::new(),
+            disks: BTreeMap::new(),
+            lends_in: 0,
+            calls: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            last_call: 0,
+        }
     }
 
     /// Has the lent disk belong to this group in place of the first. Call it before the disk is named.
@@ -145,8 +154,17 @@ impl Machine {
     }
 
     /// With `recompute`, a call that fills its caller's buffers also ends once it would be [late](Recompute).
-    ///
-    /// A location is read in the group that gave it. A remove and a choice go to every group.
+    pub fn start_against(
+        &mut self,
+        now: Time,
+        call: Call,
+        timeout: Duration,
+        recompute: Option<Recompute>,
+    ) -> Result<CallId, CallError> {
+        self.start_in(now, 0, call, timeout, recompute)
+    }
+
+    /// The same in any group. A location is read in the group that gave it. A remove and a choice go to every group.
     pub fn start_in(
         &mut self,
         now: Time,
@@ -243,21 +261,21 @@ impl Machine {
     pub fn planned(&mut self, now: Time, call: CallId, stored: &[u64]) {
         self.process.now = now;
         self.with_task(call, |task, _| task.planned(stored));
-self.advance(call);
+        self.advance(call);
     }
 
     /// Answers an [`Effect::TryLocalCache`] for some buffers, which the local cache will not touch again.
     pub fn tried_local_cache(&mut self, now: Time, call: CallId, buffers: std::ops::Range<usize>, loaded: bool) {
         self.process.now = now;
         self.with_task(call, |task, cx| task.tried_local_cache(cx, buffers, loaded));
-self.advance(call);
+        self.advance(call);
     }
 
     /// The local cache is slow to answer for these buffers, so they are read from the cluster as well. Its answer is still awaited.
     pub fn local_cache_is_slow(&mut self, now: Time, call: CallId, buffers: std::ops::Range<usize>) {
         self.process.now = now;
         self.with_task(call, |task, _| task.local_cache_is_slow(buffers));
-self.advance(call);
+        self.advance(call);
     }
 
     /// Say what has come from each node at least before each [`Self::tick`].
@@ -293,7 +311,7 @@ self.advance(call);
         self.process.now = now;
         let Some((call, buffer)) = self.process.transfers.queued(now, id, backlog) else { return };
         self.with_task(call, |task, cx| task.queued(cx, id, buffer, backlog));
-self.advance(call);
+        self.advance(call);
     }
 
     /// A busy node has ended a read, and named peers that may have its object.
@@ -303,10 +321,10 @@ self.advance(call);
         }
         self.process.now = now;
         let Some((call, buffer)) = self.process.transfers.queued(now, id, backlog) else { return };
-                peers.truncate(MAX_PEERS);
+        peers.truncate(MAX_PEERS);
         let peers = peers.into_iter().map(|holder| self.process.peers.note_rack(holder, self.process.rack)).collect();
-self.with_task(call, |task, cx| task.referred(cx, buffer, peers));
-self.advance(call);
+        self.with_task(call, |task, cx| task.referred(cx, buffer, peers));
+        self.advance(call);
     }
 
     /// So many leading blocks of each of these reads are whole. Say so before a tick or a failure, or a load that ends then loses them.
@@ -351,7 +369,11 @@ self.advance(call);
 
     pub fn wake_at(&self) -> Option<Time> {
         let (first_call, transfers) = (self.timers.first().map(|(at, _)| *at), &self.process.transfers);
-        earliest([first_call, transfers.tick_at(), transfers.nodes.probe_at()].into_iter().chain(self.groups.iter().map(Group::wake_at)))
+        earliest(
+            [first_call, transfers.tick_at(), transfers.nodes.probe_at()]
+                .into_iter()
+                .chain(self.groups.iter().map(Group::wake_at)),
+        )
     }
 
     pub fn tick(&mut self, now: Time) {

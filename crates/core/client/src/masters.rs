@@ -26,9 +26,9 @@ use kvkeep_protocol::{
 
 pub(crate) use self::probes::PATIENCE as PROBE_PATIENCE;
 use self::{
-    probes::Probes,
     lookups::Lookups,
     pace::{LastAnswer, Pace},
+    probes::Probes,
     route::{DETOUR_FOR, MAX_FAILED_RELAYS, MAX_LATE_RESERVES, Relayed, Route},
     suspicion::Suspicion,
 };

@@ -79,6 +79,11 @@ impl Directory {
         listings
     }
 
+    /// Whether a disk's records can be read, or soon will be.
+    pub fn shows(&self, disk: NamespaceNumber) -> bool {
+        matches!(self.access(disk), Ok(_) | Err(Found::Later))
+    }
+
     fn access(&self, home: NamespaceNumber) -> Access<'_> {
         match self.entries.get(home.0 as usize) {
             Some(Entry::Open(site)) => Ok((site.namespace, &site.address)),
@@ -145,6 +150,11 @@ impl DirectoryCopy {
             generation: place.generation,
             rack: rack_of(catalog, home),
         })
+    }
+
+    /// As [`Directory::shows`].
+    pub fn shows(&self, catalog: &Catalog, disk: NamespaceNumber) -> bool {
+        matches!(self.access(catalog, disk), Ok(_) | Err(Found::Later))
     }
 
     fn access<'a>(&self, catalog: &'a Catalog, home: NamespaceNumber) -> Access<'a> {

@@ -12,6 +12,8 @@ pub const MAX_BATCH: usize = 1024;
 /// Keys in one lookup of a prefix. Its lookups go one after another, since each stops at a gap, and most prompts should need only
 /// one. The answer is at most 4,096 keys x 8 copies x 400 bytes = 13 MB.
 pub const MAX_PREFIX_BATCH: usize = 4 * MAX_BATCH;
+/// Every group hears every probe, so one is a kilobyte at most.
+pub const MAX_PROBED_KEYS: usize = 64;
 /// A client sends no more new puts while the primary owes answers for more keys than this, and likewise for commits and
 /// removals. A master reads that far ahead, so the lookups behind them never wait.
 pub const REQUEST_WINDOW: usize = 2 * MAX_BATCH;

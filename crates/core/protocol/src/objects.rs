@@ -49,6 +49,9 @@ pub enum Request {
     /// A node and this client don't accept each other's credentials, so its next [`Self::Unreachable`] says nothing of other
     /// clients. Not answered.
     ShutOut,
+    /// At any master: some of a prompt's keys, head first, from a client that is choosing among groups. Answered at once by
+    /// [`Reply::Probed`].
+    Probe(Vec<KeyDigest>),
     /// What a request from a later release is read as. Answered by [`Reply::Unsupported`].
     #[wire(unknown)]
     Unknown(String),
@@ -70,6 +73,7 @@ impl Request {
             Self::Keep(keep) if keep.prefix => keep.keys.len().div_ceil(MAX_LEADING / MAX_BATCH),
             Self::Keep(keep) => keep.keys.len(),
             Self::Abort(objects) => objects.len(),
+            Self::Probe(keys) => keys.len(),
             Self::Slow(copies) => copies.len(),
             Self::Unreachable(disks) => disks.len(),
             Self::Unsaved(runs) => count_keys(runs),
@@ -106,9 +110,21 @@ pub enum Reply {
     Calm,
     /// In order, each for so many keys. For a `prefix`, they end with the first key that is not kept.
     Kept(Vec<(Kept, u32)>),
+    Probed(Probed),
     /// The master does not know the request, or the client does not know the reply. So it may have taken effect.
     #[wire(unknown)]
     Unsupported(String),
+}
+
+/// A hint. It may be out of date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Wire)]
+pub struct Probed {
+    /// How many of the probe's leading keys the group has.
+    pub held: u8,
+    /// The bytes of its disks that take saves.
+    pub capacity: u64,
+    /// The bytes that it has saved, of which half are forgotten every 20 seconds.
+    pub recent_writes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Wire)]

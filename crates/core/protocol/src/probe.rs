@@ -135,6 +135,10 @@ pub enum Guard {
     PolicyHearsPinsFirst,
     /// Broken: a save with `keep` asks only for the blocks that it has buffers for.
     KeepCoversChain,
+    /// Broken: a remove goes only to the first group.
+    RemoveEverywhere,
+    /// Broken: at its deadline, a remove gives what the groups that have answered said.
+    RemoveAwaitsAll,
     /// Broken: a jump of the cluster's time counts toward the ends of keeps.
     KeepsOutwaitJumps,
     /// A put that replaces a hidden object takes over its pin.

@@ -320,7 +320,7 @@ impl World {
                 }
                 Effect::Tell(node, news) => self.tell_node(host, &node, news),
                 Effect::Ping(node) => self.ping(host, node),
-                Effect::Width(..) | Effect::PurgeLocalCache(_) | Effect::Disconnect(_) => {}
+                Effect::Width(..) | Effect::PurgeLocalCache(..) | Effect::Disconnect(_) => {}
                 Effect::Stop(job) => self.stop_job(host, job),
                 Effect::Done(id, outcome) => self.done(host, id, outcome.expect("no call here is a mistake")),
             }

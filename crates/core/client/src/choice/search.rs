@@ -158,7 +158,9 @@ impl Search {
         let target = (!self.inquiries.iter().any(may_lead))
             .then(|| self.chosen(|it| if it.is_inexact() { it.most } else { it.least() }).target);
         let mut asks = false;
-        for inquiry in self.inquiries.iter_mut().filter(|it| may_lead(it) || it.is_inexact() && target == Some(it.group)) {
+        for inquiry in
+            self.inquiries.iter_mut().filter(|it| may_lead(it) || it.is_inexact() && target == Some(it.group))
+        {
             (inquiry.stage, asks) = (Stage::ToAsk, true);
         }
         asks

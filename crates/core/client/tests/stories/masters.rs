@@ -365,7 +365,7 @@ fn a_refused_credential_fails_calls_until_a_master_accepts_it() {
     let refusal = CallError::Credential("expired".into());
     (0..3).for_each(|master| stage.disconnect(master));
     let call = exists(&mut stage);
-    stage.machine.turned_away(stage.now, refusal.clone());
+    stage.machine.turned_away(stage.now, 0, refusal.clone());
     stage.collect();
     assert_eq!(stage.result(call), Some(&Err(refusal.clone())));
     assert_eq!(stage.machine.start(stage.now, Call::Remove { keys: keys(1) }, <_>::default()), Err(refusal));
@@ -546,7 +546,7 @@ fn word_of_a_purge_counts_only_once_its_master_has_named_its_cluster() {
             .machine
             .take_effects()
             .into_iter()
-            .any(|it| matches!(it, Effect::PurgeLocalCache(named) if named == purge))
+            .any(|it| matches!(it, Effect::PurgeLocalCache(_, named) if named == purge))
     };
     let announce = |cluster| FromMaster::Announce(Announce { cluster, ..announcement(3, false) });
     assert!(!purges_on(3, announce(None)) && !purges_on(3, FromMaster::Purged(purge)) && !purges_on(3, announce(None)));

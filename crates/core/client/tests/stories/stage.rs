@@ -135,7 +135,7 @@ impl Stage {
                 Effect::Stop(id) => self.running.retain(|job| job.begin.id != id),
                 Effect::Ping(node) => self.pinged.push(node),
                 Effect::Tell(node, news) => self.told.push((node, news)),
-                Effect::PurgeLocalCache(_) => {}
+                Effect::PurgeLocalCache(..) => {}
                 Effect::Width(_, width) => self.width = width,
                 Effect::Disconnect(node) => self.disconnected.push(node),
                 Effect::Plan(call) => {

@@ -130,6 +130,9 @@ impl Master {
         catalog.apply(position, command, &mut changes);
         self.deputies.observe(catalog, position, command, &changes);
         for change in &changes {
+            if let &Change::Inserted { slot, hint: Some(_) } = change {
+                self.standing.recent_writes += catalog.record(slot).footprint();
+            }
             if let Change::Removed(removal) = change {
                 self.out.count_drop(removal.cause);
                 self.ranking.evicted.observe(now, catalog, removal);

@@ -7,7 +7,7 @@ use kvkeep_protocol::{
     ClusterId, ConnectionId, Principal, RequestId, TenantId, Time,
     admin::{AdminReply, AdminRequest, MAKE_A_NEW_CLUSTER},
     control::ToMaster,
-    limits::{MAX_BATCH, max_lookup_keys},
+    limits::{MAX_BATCH, MAX_PROBED_KEYS, max_lookup_keys},
     mount::{MountRefusal, NodeMessage, NodeOrder},
     objects::{Reply, Request},
 };
@@ -108,13 +108,19 @@ impl Master {
     }
 
     fn request(&mut self, now: Time, caller: Caller, tenant: TenantId, request: Request) {
-        let most = if let Request::Lookup(lookup) = &request { max_lookup_keys(lookup.prefix) } else { MAX_BATCH };
+        let most = match &request {
+            Request::Lookup(lookup) => max_lookup_keys(lookup.prefix),
+            Request::Probe(_) => MAX_PROBED_KEYS,
+            _ => MAX_BATCH,
+        };
         if request.batch_len() > most {
             self.out.reply(caller, Reply::Invalid(format!("a request may name at most {most} keys")));
         } else if let Request::Lookup(lookup) = request {
             // A driver of several masters passes lookups through a `LookupQueue` instead.
             let reply = self.lookups.answer_alone(tenant, &lookup, self.time.wall_unix_s);
             self.out.reply(caller, reply.unwrap_or(Reply::Overloaded));
+        } else if let Request::Probe(keys) = request {
+            self.out.reply(caller, Reply::Probed(self.lookups.probe(tenant, &keys)));
         } else if let Request::KeySpace(named) = request {
             match named.iter().try_for_each(|(key_space, _)| key_space.check()) {
                 Ok(()) => self.key_spaces.add(caller.connection, tenant, named),

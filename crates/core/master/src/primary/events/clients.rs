@@ -38,6 +38,7 @@ impl Primary {
     fn request(&mut self, cx: &mut Context, Asked { caller, tenant, request }: Asked) {
         match request {
             Request::Lookup(_)
+            | Request::Probe(_)
             | Request::Report(_)
             | Request::KeySpace(..)
             | Request::Waiting

@@ -10,6 +10,7 @@
 
 mod lines;
 mod pauses;
+mod probes;
 mod queue;
 mod source;
 mod usage;
@@ -21,16 +22,16 @@ use kvkeep_consensus::{Consensus, LogEnd, PollReply, Round};
 use kvkeep_protocol::{
     Address, TenantId,
     admin::Totals,
-    objects::{Found, Lookup, Reply},
+    objects::{Found, Lookup, Probed, Reply},
 };
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use self::usage::Usage;
+pub(crate) use self::{probes::Standing, source::Source, usage::Hits};
 pub use self::{
     queue::{LookupQueue, Turn, Waiting},
     usage::Uses,
 };
-pub(crate) use self::{source::Source, usage::Hits};
 use crate::{log::clock::Reading, serve::briefing::Briefed, status::misses::Missed};
 
 /// How long a standby keeps a lookup that it would answer with [`Found::Later`]. Mostly it is only a commit or a briefing
@@ -50,6 +51,7 @@ struct Shared {
     /// Has a lock of its own, so that publishing waits for no lookup, and a poll waits for no log.
     published: RwLock<Arc<Published>>,
     usage: Mutex<Usage>,
+    standing: RwLock<Probed>,
 }
 
 #[derive(Default)]
@@ -61,7 +63,12 @@ struct Published {
 
 impl Lookups {
     pub(crate) fn new(catalog: Catalog) -> Self {
-        Self(Arc::new(Shared { catalog: RwLock::new(catalog), published: RwLock::default(), usage: Mutex::default() }))
+        Self(Arc::new(Shared {
+            catalog: RwLock::new(catalog),
+            published: RwLock::default(),
+            usage: Mutex::default(),
+            standing: RwLock::default(),
+        }))
     }
 
     /// The reply to another master's poll, unless this one's word counts for nothing. It waits for no other thread.

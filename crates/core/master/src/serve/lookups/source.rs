@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use kvkeep_catalog::{Catalog, Name, Slot, Stretch, Unapplied};
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Slot, Stretch, Unapplied};
 use kvkeep_consensus::{Bytes, Consensus};
 use kvkeep_eviction::Used;
 use kvkeep_namespace::Directory;
@@ -100,6 +100,15 @@ impl Source {
             !lookup.prefix
         });
         Some(answers)
+    }
+
+    /// Whether a disk's records can be read, or soon will be.
+    pub(super) fn shows(&self, catalog: &Catalog, disk: NamespaceNumber) -> bool {
+        match self {
+            Self::Primary { directory, .. } => directory.shows(disk),
+            Self::Standby(standby) => standby.briefed.directory.shows(catalog, disk),
+            Self::Abstaining => !catalog.namespace(disk).mounted.is_dormant(),
+        }
     }
 
     fn find(&self, catalog: &Catalog, name: Name, &Stretch { keys, copies, .. }: &Stretch, unix_s: u32) -> Found {
