@@ -146,7 +146,7 @@ fn nonsense_on_the_data_path_harms_no_node() {
         reads.push(Read { namespace, blocks: identity.into(), generation: write.grant.generation });
         let begin = |draw: &mut Draw, id, request| {
             let (call, bytes_ahead, time_left_ms) = (draw.number(), draw.number(), draw.or(60_000) as u32);
-            ToNode::Begin(Begin { id: TransferId(id), call, bytes_ahead, time_left_ms, may_refer: false, request })
+            ToNode::Begin(Begin { id: TransferId(id), call, bytes_ahead, time_left_ms, may_refer: false, request, range: None })
         };
         peer.send(&begin(&mut draw, 0, DataRequest::Write(write)), &[]).unwrap();
         let mut is_whole = peer.verdict().is_ok();

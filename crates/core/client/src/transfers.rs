@@ -96,7 +96,7 @@ impl Transfers {
     ) -> Job {
         self.last_id += 1;
         let id = TransferId(self.last_id);
-        let begin = Begin { id, call: terms.id.0, bytes_ahead, time_left_ms: 0, may_refer: false, request };
+        let begin = Begin { id, call: terms.id.0, bytes_ahead, time_left_ms: 0, may_refer: false, request, range: None };
         Job { call: terms.id, buffer, node, begin }
     }
 

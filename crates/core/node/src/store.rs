@@ -189,6 +189,11 @@ impl Node {
     }
 
     pub fn begin_read(&mut self, principal: &Principal, read: &Read) -> Result<Reader, Refusal> {
+        self.begin_read_of(principal, read, read.blocks.bytes())
+    }
+
+    /// As [`Self::begin_read`], for a reader that wants only so many of the blocks' bytes.
+    pub fn begin_read_of(&mut self, principal: &Principal, read: &Read, bytes: u64) -> Result<Reader, Refusal> {
         let Read { ref blocks, generation, .. } = *read;
         if !blocks.is_valid() {
             return Err(Refusal::Malformed);
@@ -213,7 +218,7 @@ impl Node {
             return Err(Refusal::Absent);
         }
         if *principal != Principal::Node {
-            self.popularity.count_read(generation, blocks.bytes(), held.entry.shape().bytes());
+            self.popularity.count_read(generation, bytes, held.entry.shape().bytes());
         }
         // These are the entry's own, unless a test has broken the guard.
         let first_block = Identity { size: blocks.block_size, ..held.entry.identity };

@@ -8,20 +8,19 @@
 //! write   client: Begin ─▶ node, at its turn: Credit ─▶ client: Chunk, in order on one lane ─▶ node, once durable: Ended
 //! ```
 //!
-//! A transfer moves a range of one run's [`Blocks`]. Either end may end a transfer early, and the other ignores whatever more it hears of it.
+//! A transfer moves a range of one run's [`Blocks`], and a read may ask for only [some of their chunks](Begin::range).
+//! Either end may end a transfer early, and the other ignores whatever more it hears of it.
 //!
 //! A busy node may answer a read with [`FromNode::Referred`], which names **peers**: workers that have the object in their
 //! local caches. A peer serves it as a node would, over a session of its own.
 
-use std::time::Duration;
-
-use std::hash::Hasher;
+use std::{hash::Hasher, ops::Range, time::Duration};
 
 use siphasher::sip128::{Hasher128, SipHasher24};
 
 use crate::{
     Address, Blocks, Extent, ExtentGeneration, Few, MountGeneration, NamespaceId, ObjectId, RackId, TenantId,
-    limits::MAX_OBJECT_BYTES,
+    limits::{CHUNK_BYTES, MAX_OBJECT_BYTES},
     wire::{self, Reader, Wire, Writer},
 };
 
@@ -180,6 +179,45 @@ pub struct Begin {
     /// A busy node may name peers instead of serving this read. It then does not check that it has the object.
     pub may_refer: bool,
     pub request: DataRequest,
+    /// A read of one block may ask for only these of its chunks. They keep their numbers, and so their checksums.
+    #[wire(required)]
+    pub range: Option<ChunkRange>,
+}
+
+/// The chunks from `start` up to, and not including, `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct ChunkRange {
+    pub start: u32,
+    pub end: u32,
+}
+
+impl Begin {
+    /// Check this of any that another process has sent, before the methods below are used.
+    pub fn has_valid_range(&self) -> bool {
+        let (blocks, is_write) = (self.request.blocks(), matches!(self.request, DataRequest::Write(_)));
+        self.range.is_none_or(|ChunkRange { start, end }| {
+            !is_write && blocks.count() == 1 && blocks.is_valid() && start < end && end <= blocks.chunks()
+        })
+    }
+
+    /// The chunks that it moves.
+    pub fn chunks(&self) -> Range<u32> {
+        self.range.map_or_else(|| 0..self.request.blocks().chunks(), |range| range.start..range.end)
+    }
+
+    /// How many bytes of its blocks it moves.
+    pub fn bytes(&self) -> u64 {
+        let all = self.request.blocks().bytes();
+        self.range.map_or(all, |range| range.bytes(all).end - range.bytes(all).start)
+    }
+}
+
+impl ChunkRange {
+    /// Where it lies in a block of this size.
+    pub fn bytes(self, block_size: u64) -> Range<u64> {
+        let offset = |chunk: u32| block_size.min(u64::from(chunk) * CHUNK_BYTES as u64);
+        offset(self.start)..offset(self.end)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]

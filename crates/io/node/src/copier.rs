@@ -188,7 +188,7 @@ impl Connection {
         let read = Read { namespace: source.namespace, blocks: write.blocks.clone(), generation: source.generation };
         // A copy has no deadline: it ends when the source falls silent.
         let (request, time_left_ms) = (DataRequest::Read(read), u32::MAX);
-        let begin = Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, may_refer: false, request };
+        let begin = Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, may_refer: false, request, range: None };
         lane.sender.send(&ToNode::Begin(begin)).await?;
         lane.sender.flush().await?;
         // On a single lane the chunks come in order.

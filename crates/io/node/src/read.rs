@@ -53,8 +53,13 @@ struct Span {
 
 impl Reading {
     pub(crate) fn begin(shared: &Arc<Shared>, peer: &Principal, read: &Read) -> Result<Arc<Self>, Refusal> {
+        Self::begin_of(shared, peer, read, read.blocks.bytes())
+    }
+
+    /// For a reader that wants only so many of the blocks' bytes.
+    pub(crate) fn begin_of(shared: &Arc<Shared>, peer: &Principal, read: &Read, bytes: u64) -> Result<Arc<Self>, Refusal> {
         let volume = shared.volume(read.namespace)?.clone();
-        let reader = volume.unless_stalled(Direction::Read, |node, _| node.begin_read(peer, read))?;
+        let reader = volume.unless_stalled(Direction::Read, |node, _| node.begin_read_of(peer, read, bytes))?;
         Ok(Arc::new(Self {
             buffers: shared.buffers.clone(),
             cache: shared.cache.clone(),

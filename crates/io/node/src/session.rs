@@ -87,16 +87,15 @@ impl State {
 
 struct Unclaimed {
     source: Arc<dyn Source>,
-    next_chunk: u32,
+    chunks: Range<u32>,
     read_ahead: u32,
     span: u32,
 }
 
 impl Unclaimed {
-    fn new(source: Arc<dyn Source>, read_ahead: u32) -> Self {
-        let shape = source.shape();
-        let is_long = shape.chunks() > shape.chunks_within(LONG_SPAN as usize * CHUNK_BYTES);
-        Self { source, next_chunk: 0, read_ahead, span: span_for(read_ahead, if is_long { LONG_SPAN } else { SPAN }) }
+    fn new(source: Arc<dyn Source>, chunks: Range<u32>, read_ahead: u32) -> Self {
+        let is_long = chunks.len() as u32 > source.shape().chunks_within(LONG_SPAN as usize * CHUNK_BYTES);
+        Self { source, chunks, read_ahead, span: span_for(read_ahead, if is_long { LONG_SPAN } else { SPAN }) }
     }
 }
 
@@ -121,7 +120,8 @@ struct Transfer {
 }
 
 enum Stage {
-    WaitingRead(Arc<dyn Source>),
+    /// With the chunks that are wanted.
+    WaitingRead(Arc<dyn Source>, Range<u32>),
     Read {
         due: Time,
         /// The chunks that no lane has begun to send.
@@ -231,14 +231,14 @@ impl Session {
         else {
             return None;
         };
-        let drive = self.shared.drive(read.namespace).ok().filter(|_| read.blocks.is_valid())?;
+        let drive = self.shared.drive(read.namespace).ok().filter(|_| read.blocks.is_valid() && begin.has_valid_range())?;
         let for_others = self.turns.all_unread_bytes().saturating_sub(self.state().unread_bytes);
         let mut holders = self.shared.holders.lock().unwrap();
-        if !holders.is_busy(self.turns.now(), read.blocks.bytes(), for_others) {
+        if !holders.is_busy(self.turns.now(), begin.bytes(), for_others) {
             return None;
         }
         let peers = holders.of(tenant, read.blocks.object, read.blocks.places());
-        let backlog = self.turns.backlog(drive, read.blocks.bytes()).unwrap_or(Backlog { micros: 0, own_micros: 0 });
+        let backlog = self.turns.backlog(drive, begin.bytes()).unwrap_or(Backlog { micros: 0, own_micros: 0 });
         (!peers.is_empty()).then_some(FromNode::Referred(begin.id, backlog, peers))
     }
 
@@ -248,7 +248,7 @@ impl Session {
             self.say(self.state(), referral);
             return Ok(());
         }
-        let (transfer, bytes, cached) = match self.admit(&begin.request) {
+        let (transfer, bytes, cached) = match self.admit(begin) {
             Ok(admitted) => admitted,
             Err(refusal) => {
                 let is_write = matches!(begin.request, DataRequest::Write(_));
@@ -281,7 +281,7 @@ impl Session {
 
     fn say_if_queued(&self, id: TransferId, bytes: u64) {
         let state = self.state();
-        if let Some(&Transfer { line: (drive, _), stage: Stage::WaitingRead(_), .. }) = state.transfers.get(&id)
+        if let Some(&Transfer { line: (drive, _), stage: Stage::WaitingRead(..), .. }) = state.transfers.get(&id)
             && let Some(backlog) = self.turns.backlog(drive, bytes)
         {
             self.say(state, FromNode::Queued(id, backlog));
@@ -289,17 +289,18 @@ impl Session {
     }
 
     /// Gives a request's transfer, its bytes, and its reading if that is of the local cache. A write is checked only at its turn.
-    fn admit(&self, request: &DataRequest) -> Result<(Transfer, u64, Option<Arc<CachedReading>>), Refusal> {
+    fn admit(&self, begin: &Begin) -> Result<(Transfer, u64, Option<Arc<CachedReading>>), Refusal> {
+        let request = Some(&begin.request).filter(|_| begin.has_valid_range()).ok_or(Refusal::Malformed)?;
+        let to_read = |source: Arc<dyn Source>| {
+            let bytes = source.footprint() * begin.chunks().len() as u64 / u64::from(source.shape().chunks());
+            (Direction::Read, bytes, Stage::WaitingRead(source, begin.chunks()))
+        };
         let drive = request.namespace().map_or(Ok(self.shared.cache_drive()), |disk| self.shared.drive(disk))?;
         let mut cached = None;
         let (direction, bytes, stage) = match request {
-            DataRequest::Read(read) => {
-                let reading = Reading::begin(&self.shared, &self.peer, read)?;
-                (Direction::Read, reading.footprint(), Stage::WaitingRead(reading))
-            }
+            DataRequest::Read(read) => to_read(Reading::begin_of(&self.shared, &self.peer, read, begin.bytes())?),
             DataRequest::Cached(blocks) => {
-                let reading = cached.insert(CachedReading::begin(&self.shared, &self.peer, blocks)?);
-                (Direction::Read, reading.footprint(), Stage::WaitingRead(reading.clone()))
+                to_read(cached.insert(CachedReading::begin(&self.shared, &self.peer, blocks)?).clone())
             }
             DataRequest::Write(write) => {
                 (Direction::Write, write.grant.footprint(), Stage::WaitingWrite(Box::new(write.clone())))
@@ -312,17 +313,17 @@ impl Session {
     /// It is this transfer's turn.
     pub fn start(self: &Arc<Self>, id: TransferId, due: Time, read_ahead: u32) {
         let mut state = self.state();
-        let Some(Transfer { line: (drive, _), stage, .. }) = state.transfers.get_mut(&id) else { return };
-        let drive = *drive;
+        let Some(Transfer { line: (drive, _), read_bytes, stage, .. }) = state.transfers.get_mut(&id) else { return };
+        let (drive, bytes) = (*drive, *read_bytes);
         let started = match stage {
-            Stage::WaitingRead(source) => Stage::Read { due, unsent: source.shape().chunks() },
+            Stage::WaitingRead(_, chunks) => Stage::Read { due, unsent: chunks.len() as u32 },
             _ => Stage::Write(None),
         };
         match mem::replace(stage, started) {
-            Stage::WaitingRead(source) => {
+            Stage::WaitingRead(source, chunks) => {
                 state.running += 1;
-                let lanes = if source.footprint() >= BULK_BYTES { state.width } else { 1 };
-                state.sending.entry(drive).or_default().insert((due, id), Unclaimed::new(source, read_ahead));
+                let lanes = if bytes >= BULK_BYTES { state.width } else { 1 };
+                state.sending.entry(drive).or_default().insert((due, id), Unclaimed::new(source, chunks, read_ahead));
                 state.wake(lanes);
             }
             Stage::WaitingWrite(write) => {
@@ -437,11 +438,11 @@ impl Session {
         let source = read.source.clone();
         let shape = source.shape();
         let at_once = shape.chunks_within(read.span as usize * CHUNK_BYTES);
-        let span = read.next_chunk..shape.chunks().min(read.next_chunk + at_once);
+        let span = read.chunks.start..read.chunks.end.min(read.chunks.start + at_once);
         let bytes = span.len() * CHUNK_BYTES.min(shape.block_size as usize);
         let bytes_each = bytes.next_multiple_of(CHUNK_BYTES) / span.len();
-        read.next_chunk = span.end;
-        if span.end == shape.chunks() {
+        read.chunks.start = span.end;
+        if read.chunks.is_empty() {
             first.remove();
         }
         Some(Claim { drive, transfer, source, span, bytes_each, bytes: bytes as u32 })

@@ -6,7 +6,7 @@ use std::{io, sync::LazyLock, time::Duration};
 use kvkeep_net::{Endpoint, Error, Lane, Threads};
 use kvkeep_protocol::{
     Address, Blocks, TenantId,
-    data::{Begin, ChunkHeader, DataRequest, FromNode, Read, Refusal, ToNode, TransferId, Write, WriteReply},
+    data::{Begin, ChunkHeader, ChunkRange, DataRequest, FromNode, Read, Refusal, ToNode, TransferId, Write, WriteReply},
     wire::Wire,
 };
 
@@ -59,10 +59,14 @@ impl Peer {
     }
 
     pub fn begin(&mut self, request: DataRequest) -> TransferId {
+        self.begin_range(request, None)
+    }
+
+    pub fn begin_range(&mut self, request: DataRequest, range: Option<ChunkRange>) -> TransferId {
         self.last_id += 1;
         let (id, time_left_ms) = (TransferId(self.last_id), PATIENCE.as_millis() as u32);
         self.send(
-            &ToNode::Begin(Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, may_refer: false, request }),
+            &ToNode::Begin(Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, may_refer: false, request, range }),
             &[],
         )
         .unwrap();

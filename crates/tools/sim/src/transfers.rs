@@ -243,7 +243,7 @@ impl World {
             let (time_left_ms, stall) = (MAX_RESERVATION.as_millis() as u32, self.stall());
             self.request(
                 (host, node),
-                Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, may_refer: false, request },
+                Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, may_refer: false, request, range: None },
                 None,
                 stall,
             );

@@ -114,7 +114,7 @@ impl Link {
         });
         for index in 0..BLOCKS {
             let (id, request) = (TransferId(call * BLOCKS + index), request.clone());
-            let begin = Begin { id, call, bytes_ahead: index * block, time_left_ms, may_refer: false, request };
+            let begin = Begin { id, call, bytes_ahead: index * block, time_left_ms, may_refer: false, request, range: None };
             self.scheduler.begin(
                 self.now,
                 tenant(peer),

@@ -125,6 +125,7 @@ async fn load(lane: &mut Lane, number: u64, reads: &[Read], timeout: Duration) -
             time_left_ms: timeout.as_millis() as u32,
             may_refer: false,
             request: DataRequest::Read(read.clone()),
+            range: None,
         };
         lane.sender.send(&ToNode::Begin(begin)).await?;
     }
