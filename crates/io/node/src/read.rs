@@ -57,7 +57,12 @@ impl Reading {
     }
 
     /// For a reader that wants only so many of the blocks' bytes.
-    pub(crate) fn begin_of(shared: &Arc<Shared>, peer: &Principal, read: &Read, bytes: u64) -> Result<Arc<Self>, Refusal> {
+    pub(crate) fn begin_of(
+        shared: &Arc<Shared>,
+        peer: &Principal,
+        read: &Read,
+        bytes: u64,
+    ) -> Result<Arc<Self>, Refusal> {
         let volume = shared.volume(read.namespace)?.clone();
         let reader = volume.unless_stalled(Direction::Read, |node, _| node.begin_read_of(peer, read, bytes))?;
         Ok(Arc::new(Self {

@@ -231,7 +231,8 @@ impl Session {
         else {
             return None;
         };
-        let drive = self.shared.drive(read.namespace).ok().filter(|_| read.blocks.is_valid() && begin.has_valid_range())?;
+        let drive =
+            self.shared.drive(read.namespace).ok().filter(|_| read.blocks.is_valid() && begin.has_valid_range())?;
         let for_others = self.turns.all_unread_bytes().saturating_sub(self.state().unread_bytes);
         let mut holders = self.shared.holders.lock().unwrap();
         if !holders.is_busy(self.turns.now(), begin.bytes(), for_others) {

@@ -6,7 +6,9 @@ use std::{io, sync::LazyLock, time::Duration};
 use kvkeep_net::{Endpoint, Error, Lane, Threads};
 use kvkeep_protocol::{
     Address, Blocks, TenantId,
-    data::{Begin, ChunkHeader, ChunkRange, DataRequest, FromNode, Read, Refusal, ToNode, TransferId, Write, WriteReply},
+    data::{
+        Begin, ChunkHeader, ChunkRange, DataRequest, FromNode, Read, Refusal, ToNode, TransferId, Write, WriteReply,
+    },
     wire::Wire,
 };
 
