@@ -22,6 +22,7 @@ use crate::{
     Catalog, ClockLeads, CopyName, Doubts, Mounted, Name, Record, RunAll, Slot,
     absence::Absences,
     former_tenants::FormerTenants,
+    groups::Groups,
     history::History,
     legacy::OldPins,
     levels::Levels,
@@ -106,6 +107,7 @@ pub struct Image {
     keep_time_s: u32,
     spares: Spares,
     shortfall: Shortfall,
+    groups: Groups,
     pub(crate) pins: Shards,
     pub(crate) namespaces: Vec<Frozen>,
     pub(crate) runs: TablePages,
@@ -184,6 +186,9 @@ impl Image {
         if self.levels.snapshot_version() >= Absences::DAMAGE_VERSION {
             self.absences.write_damaged(out)?;
         }
+        if self.levels.snapshot_version() >= Groups::VERSION {
+            self.groups.serialize(out)?;
+        }
         Ok(())
     }
 
@@ -250,6 +255,7 @@ impl Catalog {
             keep_time_s: self.pins.keep_time_s,
             spares: self.spares.clone(),
             shortfall: self.shortfall.clone(),
+            groups: self.groups.clone(),
             pins: self.pins.shards.clone(),
             namespaces,
             runs: TablePages::default(),

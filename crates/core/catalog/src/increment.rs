@@ -5,8 +5,8 @@
 //!
 //! Its contents are all that a [snapshot](crate::image) has before its first namespace, with only the pins that changed, a list of every [`Mounted`], how
 //! far the policy's clock has moved, and a count of disks. Each disk then has its id, the generations of the records
-//! that left it, from version 4 to 7 those of the records that were pinned, since version 5 those that became
-//! [bereft](Record::is_bereft), since version 6 those that ceased to be, and [sections](crate::section) of the records that came, ended by a count of zero.
+//! that left it, from version 4 to 7 those of the records that were pinned, since version 5 those that came to
+//! [have lost a copy](Record::has_lost_copy), since version 6 those that ceased to, and [sections](crate::section) of the records that came, ended by a count of zero.
 //! Since version 9 the names of the runs that ended follow, and the [tables](crate::tables) of those that came or changed.
 //!
 //! Invariant: a disk never has two records of one generation, so a generation says which record has left. It may come back
@@ -39,8 +39,8 @@ pub struct Recorder {
     removed: Paged<(NamespaceId, ExtentGeneration, usize)>,
     /// The keys whose pins have changed.
     pins: BTreeSet<Name>,
-    /// Whether each is bereft now, of those for which that may have changed.
-    bereft: BTreeMap<NamespaceId, BTreeMap<ExtentGeneration, bool>>,
+    /// Whether each has lost a copy now, of those for which that may have changed.
+    lost_copy: BTreeMap<NamespaceId, BTreeMap<ExtentGeneration, bool>>,
     runs: RunChanges,
 }
 
@@ -67,7 +67,7 @@ impl Recorder {
             added: Paged::default(),
             removed: Paged::default(),
             pins: BTreeSet::new(),
-            bereft: BTreeMap::new(),
+            lost_copy: BTreeMap::new(),
             runs: RunChanges::default(),
         }
     }
@@ -87,7 +87,7 @@ impl Recorder {
             Change::Removed(ref removal) => {
                 // A record that takes the place of its own generation is added just before that leaves.
                 let mut others = catalog.copies_in(removal.record.tenant, removal.record.key);
-                let is_replaced = removal.heir.is_some()
+                let is_replaced = removal.survivor.is_some()
                     && others.any(|other| {
                         catalog.namespace_of(other) == removal.namespace
                             && catalog.record(other).generation == removal.record.generation
@@ -96,10 +96,10 @@ impl Recorder {
                 self.removed.push((id(removal.namespace), removal.record.generation, added_before));
                 if removal.may_flag_others() {
                     for slot in catalog.copies_in(removal.record.tenant, removal.record.key) {
-                        self.bereft
+                        self.lost_copy
                             .entry(id(catalog.namespace_of(slot)))
                             .or_default()
-                            .insert(catalog.record(slot).generation, catalog.record(slot).is_bereft());
+                            .insert(catalog.record(slot).generation, catalog.record(slot).has_lost_copy());
                     }
                 }
             }
@@ -121,7 +121,7 @@ impl Increment {
     /// `rank` is what the eviction policy knows of a record, and `ticks` is how far its clock moved during the changes.
     pub fn write(self, out: &mut impl Write, ticks: u32, rank: impl Fn(Slot) -> u32) -> io::Result<()> {
         let mut disks = BTreeMap::<NamespaceId, (FxHashMap<ExtentGeneration, usize>, Vec<&Added>)>::new();
-        disks.extend(self.changes.bereft.keys().map(|&home| (home, Default::default())));
+        disks.extend(self.changes.lost_copy.keys().map(|&home| (home, Default::default())));
         for &(home, generation, added_before) in self.changes.removed.iter() {
             disks.entry(home).or_default().0.insert(generation, added_before);
         }
@@ -138,10 +138,10 @@ impl Increment {
         let mounts = Vec::from_iter(self.rest.namespaces.iter().map(|frozen| &frozen.mounted));
         (mounts, ticks, disks.len() as u32).serialize(out)?;
         for (id, (removed, added)) in disks {
-            let flags = || self.changes.bereft.get(&id).into_iter().flatten();
-            let [bereft, not_bereft] =
+            let flags = || self.changes.lost_copy.get(&id).into_iter().flatten();
+            let [lost_copy, without_lost_copy] =
                 [true, false].map(|flag| Vec::from_iter(flags().filter(|it| *it.1 == flag).map(|it| it.0)));
-            (id, Vec::from_iter(removed.into_keys()), bereft, not_bereft).serialize(out)?;
+            (id, Vec::from_iter(removed.into_keys()), lost_copy, without_lost_copy).serialize(out)?;
             for rows in added.chunks(SECTION_PAGES * PAGE_RECORDS) {
                 let records = rows.iter().map(|row| (&row.record, row.extents.iter().copied(), rank(row.slot)));
                 out.write_all(&section::encode(self.rest.version(), rows.len(), records))?;
@@ -165,8 +165,8 @@ pub(crate) struct DiskChanges {
     pub id: NamespaceId,
     pub removed: Vec<ExtentGeneration>,
     pub pinned: Vec<ExtentGeneration>,
-    pub bereft: Vec<ExtentGeneration>,
-    pub not_bereft: Vec<ExtentGeneration>,
+    pub lost_copy: Vec<ExtentGeneration>,
+    pub without_lost_copy: Vec<ExtentGeneration>,
     pub added: Vec<Section>,
 }
 
@@ -178,13 +178,13 @@ impl StoredIncrement {
         for _ in 0..count {
             let (id, removed) = BorshDeserialize::deserialize_reader(input)?;
             let pinned = crate::legacy::read_if((6..8).contains(&preamble.version), input)?;
-            let bereft = crate::legacy::read_if(preamble.version >= 6, input)?;
-            let not_bereft = crate::legacy::read_if(preamble.version >= 6, input)?;
+            let lost_copy = crate::legacy::read_if(preamble.version >= 6, input)?;
+            let without_lost_copy = crate::legacy::read_if(preamble.version >= 6, input)?;
             let mut added = Vec::new();
             while let Some(section) = Section::read(input, preamble.version)? {
                 added.push(section);
             }
-            disks.push(DiskChanges { id, removed, pinned, bereft, not_bereft, added });
+            disks.push(DiskChanges { id, removed, pinned, lost_copy, without_lost_copy, added });
         }
         let runs = crate::legacy::read_if(preamble.version >= 9, input)?;
         Ok(Self { preamble, mounts, ticks, disks, runs })

@@ -323,7 +323,7 @@ impl RunChanges {
     pub fn observe(&mut self, catalog: &Catalog, change: &Change) {
         match *change {
             Change::Inserted { slot, hint: Some(_) } => self.add(catalog.table(catalog.record(slot))),
-            Change::Removed(ref removal) if removal.record.blocks() > 1 && removal.heir.is_none() => {
+            Change::Removed(ref removal) if removal.record.blocks() > 1 && removal.survivor.is_none() => {
                 self.events.push((removal.record.tenant, removal.record.key, None));
             }
             Change::BlockEnded { name, object } => {

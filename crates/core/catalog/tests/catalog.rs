@@ -174,7 +174,7 @@ fn an_eviction_from_an_object_that_was_repaired_is_no_loss_in_snapshots_or_incre
     let mut catalog = with_second_copy([Command::Object(ObjectCommand::Save(twice))]);
     // Each snapshot so far, with the increments since.
     let mut stored = Vec::<(_, Vec<Vec<u8>>)>::new();
-    for (position, (command, is_bereft)) in (99..).zip(steps) {
+    for (position, (command, has_lost_copy)) in (99..).zip(steps) {
         stored.push((snapshot(&catalog), Vec::new()));
         let (mut recorder, mut changes, mut increment) = (Recorder::new(&catalog), Vec::new(), Vec::new());
         catalog.apply(position, &command, &mut changes);
@@ -186,7 +186,7 @@ fn an_eviction_from_an_object_that_was_repaired_is_no_loss_in_snapshots_or_incre
             let merged = Catalog::read_with(&mut &base[..], increments, 2, |rank, _| rank, run_in_turn).unwrap().0;
             for catalog in [&catalog, &merged] {
                 assert!(
-                    catalog.copies(name(2)).all(|slot| catalog.record(slot).is_bereft() == is_bereft),
+                    catalog.copies(name(2)).all(|slot| catalog.record(slot).has_lost_copy() == has_lost_copy),
                     "{position}"
                 );
             }
@@ -215,7 +215,7 @@ fn how_an_object_lost_a_copy_is_kept_by_snapshots_and_increments() {
         let read = Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0;
         for catalog in [catalog, merged, read] {
             let (record, disk) = (catalog.holder(name(2)).unwrap(), catalog.namespace_number(2.into()).unwrap());
-            assert_eq!((record.is_bereft(), catalog.namespace(disk).given_up_bytes), expected);
+            assert_eq!((record.has_lost_copy(), catalog.namespace(disk).given_up_bytes), expected);
             assert_eq!(record.copies_asked(), 2);
         }
     }
@@ -700,4 +700,25 @@ fn spares_are_logged_only_from_their_level_on_and_end_with_their_object_s_extra_
     assert_eq!(then(&[raise, mark(2), mark(3), mark(4)]), (11, vec![2.into(), 3.into()]));
     assert_eq!(then(&[evict(2)]), (11, vec![3.into()]));
     assert_eq!(then(&[evict(1), mark(3)]), (11, vec![]));
+}
+
+#[test]
+fn other_groups_are_logged_from_their_level_on_and_a_retired_one_stays_so() {
+    let note = |id: u128, is_retired| Command::Term(TermCommand::NoteGroup { id: id.into(), is_retired });
+    let quota = |tenant: u128, bytes| Command::Term(TermCommand::NoteQuota { tenant: tenant.into(), bytes });
+    let release = Release::current();
+    let catalog = after([
+        note(1, false),
+        Command::Disk(DiskCommand::SetRelease { namespace: 1.into(), instance: 1.into(), release }),
+        Command::Term(TermCommand::RaiseLevel { to: Level::ONE_HISTORY, skip_dormant: false }),
+        note(2, false),
+        note(3, true),
+        note(3, false),
+        quota(1, Some(5)),
+        quota(2, Some(6)),
+        quota(1, None),
+    ]);
+    let (read, _) = Catalog::read(&mut &snapshot(&catalog)[..], 1, run_in_turn).unwrap();
+    assert_eq!(Vec::from_iter(read.groups()), [(2.into(), false), (3.into(), true)]);
+    assert_eq!(Vec::from_iter(read.whole_quotas()), [(2.into(), 6)]);
 }

@@ -1,7 +1,7 @@
 //! The start of a primary's term, and the recoveries that earlier releases have logged.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{Epoch, Level, mount::Mark, probe};
+use kvkeep_protocol::{ClusterId, Epoch, Level, TenantId, mount::Mark, probe};
 
 use crate::{
     Catalog, Change, Doubts, MarkKey,
@@ -35,6 +35,10 @@ pub enum TermCommand {
     ForcedApart { times: u32, at_start: u32, shown: Vec<Mark> } = 144,
     /// Void unless every disk is known to be served by a release that supports that level.
     RaiseLevel { to: Level, skip_dormant: bool } = 145,
+    /// Another group shares this cluster's cache. A retired one stays so. Since [`Level::ONE_HISTORY`].
+    NoteGroup { id: ClusterId, is_retired: bool } = 146,
+    /// A tenant's quota over all groups. Since [`Level::ONE_HISTORY`].
+    NoteQuota { tenant: TenantId, bytes: Option<u64> } = 147,
     #[cfg(feature = "next-release")]
     Note(u64) = 158,
     /// The secret that signs marks, unless the log has one already. It comes before a `Promote`.
@@ -49,6 +53,8 @@ impl TermCommand {
         18,
         144,
         145,
+        146,
+        147,
         #[cfg(feature = "next-release")]
         158,
         159,
@@ -87,6 +93,8 @@ impl Catalog {
                 self.history.signing.get_or_insert(Signing { key, since: self.last_mount });
             }
             TermCommand::RaiseLevel { to, skip_dormant } => self.raise_level(to, skip_dormant, changes),
+            TermCommand::NoteQuota { tenant, bytes } => self.note_quota(tenant, bytes),
+            TermCommand::NoteGroup { id, is_retired } => self.note_group(id, is_retired),
             #[cfg(feature = "next-release")]
             TermCommand::Note(note) => self.levels.note = Some(note),
             TermCommand::Barrier(token) => changes.push(Change::Barrier(token)),

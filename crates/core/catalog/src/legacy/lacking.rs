@@ -11,9 +11,9 @@ impl Catalog {
         let Some(slot) = self.find_copy(home, named).filter(is_lacking) else { return };
         let (record, mounted) = (*self.record(slot), &self.namespace(home).mounted);
         let (id, cause) = (mounted.id, Cause::Lost(mounted.mount));
-        let heir = self.copies(named.name).find(|&other| other != slot && self.is_live(other));
-        if heir.is_some() {
-            self.remove(slot, cause, heir, changes);
+        let survivor = self.copies(named.name).find(|&other| other != slot && self.is_live(other));
+        if survivor.is_some() {
+            self.remove(slot, cause, survivor, changes);
         } else {
             self.replace(home, record, record.generation, &[], &[slot], changes);
             self.absences.set(id, record.generation, record.blocks(), Some(Absence::Lacking));

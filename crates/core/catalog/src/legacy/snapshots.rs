@@ -51,6 +51,7 @@ pub(crate) fn read_preamble(input: &mut impl Read, version: u8) -> io::Result<Pr
         keep_time_s: 0,
         spares: Default::default(),
         shortfall: Default::default(),
+        groups: Default::default(),
         old_pins,
         former_tenants,
         pins,

@@ -256,22 +256,22 @@ impl Copies {
         &mut self,
         catalog: &Catalog,
         evictions: &mut Evictions,
-        removal @ Removal { record, heir, .. }: &Removal,
+        removal @ Removal { record, survivor, .. }: &Removal,
     ) {
         if record.copies_asked() > 1 {
             let name = Name { tenant: catalog.tenant(record.tenant).id, key: record.key };
             let is_short =
                 || catalog.copies(name).filter(|&it| catalog.is_in_service(it)).count() < record.copies_asked();
-            match *heir {
+            match *survivor {
                 None => self.needs_no_copy(name),
-                Some(other) if evictions.is_victim(other) && !removal.bereaves() => {}
-                Some(_) if removal.bereaves() || is_short() || shares_a_rack(catalog, name) => self.check(name),
+                Some(other) if evictions.is_victim(other) && !removal.is_loss() => {}
+                Some(_) if removal.is_loss() || is_short() || shares_a_rack(catalog, name) => self.check(name),
                 Some(_) => {}
             }
-            if removal.bereaves() && catalog.copies(name).count() < record.copies_asked() {
+            if removal.is_loss() && catalog.copies(name).count() < record.copies_asked() {
                 self.charge_stand_in(evictions, name, Charge::of(catalog, name.tenant, record.footprint(), 1));
             }
-        } else if heir.is_none() && !self.lacking.is_empty() {
+        } else if survivor.is_none() && !self.lacking.is_empty() {
             self.lacking.remove(&Name { tenant: catalog.tenant(record.tenant).id, key: record.key });
         }
     }

@@ -292,7 +292,7 @@ impl Judge {
     }
 
     fn removed(&mut self, removal: &Removal, command: &Command, short_of_reserve: &[NamespaceNumber]) {
-        let &Removal { ref record, cause, heir, .. } = removal;
+        let &Removal { ref record, cause, survivor, .. } = removal;
         let name = Name { tenant: self.catalog.tenant(record.tenant).id, key: record.key };
         let disk = self.catalog.get_namespace(removal.namespace).map(|disk| &disk.mounted);
         let is_tampered = disk.is_some_and(|disk| self.tampered.contains(&disk.id));
@@ -305,7 +305,7 @@ impl Judge {
                 // The eviction of one copy takes the others, and one of those may be on a lent disk.
                 let may_be_lent = record.terms().copies > 1 || disk.is_none_or(|disk| disk.owner.is_some());
                 !self.has_room
-                    || heir.is_some()
+                    || survivor.is_some()
                     || may_be_lent
                     || short_of_reserve.contains(&removal.namespace)
                     || self.with_quota.contains(&name.tenant)
@@ -313,7 +313,7 @@ impl Judge {
             }
             // A liar commits what it never wrote, and may shrink the disk that it lends.
             Cause::Lost(_) | Cause::Damaged | Cause::Corrupt => is_tampered || name.tenant == LIAR,
-            Cause::Surplus | Cause::SurplusV1 | Cause::SurplusV3 | Cause::MovedTo(_) => heir.is_some(),
+            Cause::Surplus | Cause::SurplusV1 | Cause::SurplusV3 | Cause::MovedTo(_) => survivor.is_some(),
             Cause::Forgotten => true,
         };
         let parent = record.parent().filter(|_| cause == Cause::Evicted && !is_justified);

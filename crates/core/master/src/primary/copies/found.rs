@@ -73,7 +73,8 @@ impl Found {
             let takes_a_nodes_place =
                 !is_node && found.is_on_a_node && !lasts_on_a_node && found.lasting.len() + 1 >= record.copies_asked();
             // Once a copy is lost for good, nothing tells a lent spare from a copy that the put placed there.
-            let may_be_spare = || record.is_bereft() && on_nodes > 0 && has_node_hosts(catalog, record.copies_asked());
+            let may_be_spare =
+                || record.has_lost_copy() && on_nodes > 0 && has_node_hosts(catalog, record.copies_asked());
             let is_lent_spare = !is_node && (on_nodes >= record.copies_asked() || may_be_spare());
             if !is_out && !takes_a_nodes_place && !is_lent_spare && !found.lasting.iter().any(has_same_host) {
                 found.lasting.push(home);
@@ -142,7 +143,7 @@ impl Found {
             let by_racks = (!adds_rack(kept, slot), has_racks && evictions.is_spare(catalog.name_of(slot), home));
             // A pin's lent copy takes back its place, for which the nodes' bound was never asked.
             let record = catalog.record(slot);
-            let is_lent_due = kept.is_empty() && required > 1 && record.is_pinned() && !record.is_bereft();
+            let is_lent_due = kept.is_empty() && required > 1 && record.is_pinned() && !record.has_lost_copy();
             (
                 if is_lent_due { disk.owner.is_none() || record.is_adopted() } else { disk.owner.is_some() },
                 catalog.record(slot).is_adopted(),

@@ -112,9 +112,9 @@ impl Search {
     }
 
     /// A copy of a pinned object has gone, and was no spare.
-    pub fn removed(&mut self, catalog: &Catalog, Removal { namespace, record, heir, .. }: &Removal) {
+    pub fn removed(&mut self, catalog: &Catalog, Removal { namespace, record, survivor, .. }: &Removal) {
         let was_lent = catalog.get_namespace(*namespace).is_some_and(|it| it.mounted.owner.is_some());
-        if was_lent && heir.is_some() {
+        if was_lent && survivor.is_some() {
             let moved = self.moved.entry(catalog.tenant(record.tenant).id).or_default();
             *moved = moved.plus(Room { bytes: record.footprint(), records: 1 });
         }

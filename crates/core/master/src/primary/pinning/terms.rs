@@ -2,7 +2,7 @@
 //!
 //! An engine saves again whatever it could not load, and that put ends the hidden objects which have its keys. So it is their heir.
 //!
-//! Invariant: an heir has their keep, their pin and their number of copies, from the entry that saves it. It lies on a node if
+//! Invariant: the new object has their keep, their pin and their number of copies, from the entry that saves it. It lies on a node if
 //! any of them did, and does not expire before they would have stopped being protected. A put that can't be all that is declined.
 
 use kvkeep_catalog::{Absence, Catalog, Held, Name, NamespaceNumber, Record, Slot, StorageOptions};
@@ -91,7 +91,7 @@ pub(in crate::primary) struct Terms {
     most_on_nodes: usize,
     /// The writer's, if the first copy should go there.
     pub own_disk: Option<NamespaceNumber>,
-    /// How many copies are written now. Repair makes the rest of an heir's, so that it need not wait for hosts.
+    /// How many copies are written now. Repair makes the rest of a replacement's, so that it need not wait for hosts.
     pub copies: u8,
 }
 
