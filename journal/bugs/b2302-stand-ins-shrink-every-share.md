@@ -11,9 +11,11 @@ so every share shrank by about a sixth, and the idle tenants were then over thei
 **Fix.** Extra copies shrink the shares only by what exceeds the bytes and slots in use on the nodes that are away. No count says which extra copies are stand-ins,
 so spares may be forgiven too while a node is away. They go first in any eviction.
 
-**What is left.** A writer that is down to half of its share pays no more, with or without a fault. Tenants above 85% of theirs then do.
-In the scene above the writer was down to that, and the idle tenants lost 4 objects where they had lost 26.
-That part is **open**. In `tests/known_bugs/room/idle_tenant_pays_for_a_reboot.py` the writer holds nothing when the larger node goes, and the idle tenant loses 34 of 270 objects.
-The other choice is to let the writer evict only its own objects, which leaves it almost no cache until the node returns.
+**A second cause.** A writer that was down to half of its share paid no more, and tenants above 85% of theirs then did. A writer that held nothing when the larger node went
+so took 36 of an idle tenant's 270 objects. Now, while a node is away and quotas divide the disks, no eviction may name an idle tenant that is within its share.
 
-**Test.** `stand_ins_cost_an_idle_tenant_nothing_within_its_quota`. Without the fix, 108 of its 114 objects are left.
+The fear had been that such a writer would have almost no cache. Eviction ahead of need would indeed take each of its objects as it was saved, if the idle tenant held 95% of a disk.
+So such a disk evicts ahead only from tenants that are over half of their shares, and the writer fills the margin. A put that finds nothing else to evict is `DECLINED`.
+
+**Tests.** `stand_ins_cost_an_idle_tenant_nothing_within_its_quota`, which keeps 108 of 114 objects without the first fix, and
+`a_new_writer_takes_nothing_from_an_idle_tenant_while_a_node_is_away`, which keeps 234 of 270 without the second. It also counts the writer's hits.

@@ -562,3 +562,27 @@ fn stand_ins_cost_an_idle_tenant_nothing_within_its_quota() {
     }
     assert_eq!(stage.hits(0..114), 114);
 }
+
+/// B2302. The writer holds nothing when the node goes, and the idle tenant nearly fills the nodes that stay.
+#[test]
+fn a_new_writer_takes_nothing_from_an_idle_tenant_while_a_node_is_away() {
+    for (held, away_ms) in [(270, 3000), (270, 15_000), (300, 15_000)] {
+        let mut stage = one_disk(160, 1000, |_| {});
+        stage.add_disk(1.into(), 160 * 4096, 1000);
+        (0..held).for_each(|key| _ = stage.put(key));
+        stage.add_disk(2.into(), 320 * 4096, 1000);
+        set_quota(&mut stage, 304);
+        give_busy_a_quota(&mut stage, 304);
+        stage.pass_ms(70_000);
+        stage.node(2).beating = false;
+        stage.pass_ms(away_ms);
+        for key in 1000..1200 {
+            let put = stage.wanted(key, SMALL);
+            save_patiently(&mut stage, BUSY, &put);
+            stage.pass_ms(10);
+        }
+        assert_eq!(stage.hits(0..held), held as usize, "{held} and {away_ms}");
+        let left = hits_as(&mut stage, BUSY, 1000..1200);
+        assert!(left >= (320 - held as usize) * 3 / 4, "the writer has {left} beside {held}");
+    }
+}

@@ -46,6 +46,8 @@ enum Lack {
     /// The writer or another tenant is over its share, and only tenants within theirs could make the room.
     OwnVictims,
     Victims,
+    /// The rest of the disk is an idle tenant's, and a node is away.
+    Sheltered,
     /// Puts under way or victims that are leaving hold it.
     NotYet,
     BesidePins,
@@ -99,7 +101,8 @@ impl DiskRoom<'_> {
                 Lack::Windows => return Err(Reserved::Declined.into()),
                 Lack::BesidePins => return Err(Reserved::Refused(NoRoom::Pinned).into()),
                 Lack::NotYet => return Err(Wait::Turn(self.line(cx, first)).into()),
-                Lack::OwnVictims | Lack::Victims => {}
+                Lack::Sheltered if effort == Effort::LastResort => return Err(Reserved::Declined.into()),
+                Lack::OwnVictims | Lack::Victims | Lack::Sheltered => {}
             }
         }
         Err(if matches!(whose, Whose::Only(_)) { Reserved::Declined } else { Reserved::Refused(NoRoom::Pinned) }.into())
@@ -176,6 +179,7 @@ impl DiskRoom<'_> {
         }
         let over =
             self.evictions.over_share(cx.catalog, home, wanted, search.need.writer.and(Some(search.need.name.tenant)));
+        let lack = if over.has_sheltered { lack.max(Lack::Sheltered) } else { lack };
         let (scopes, lack) = match whose {
             Whose::Only(tenant) => ([Scope::TenantOn(home, tenant)].into(), lack),
             Whose::ByShares if over.is_writer_at_its_wall && (effort == Effort::Usual || is_changing) => {
@@ -185,9 +189,9 @@ impl DiskRoom<'_> {
             Whose::ByShares if over.has_writer => (over.scopes, Lack::OwnVictims),
             Whose::Anyones if over.has_writer => {
                 let others = self.evictions.over_share(cx.catalog, home, wanted, None);
-                (others.scopes.into_iter().chain([scope]).collect(), lack)
+                (others.scopes.into_iter().chain(over.rest).collect(), lack)
             }
-            Whose::ByShares | Whose::Anyones => (over.scopes.into_iter().chain([scope]).collect(), lack),
+            Whose::ByShares | Whose::Anyones => (over.scopes.into_iter().chain(over.rest).collect(), lack),
         };
         let has_evicted = scopes.into_iter().any(|scope| self.evictions.evict_all_of(cx, scope, wanted, effort));
         Ok(if has_evicted { Ok(Step { has_evicted, ..step }) } else { Err(lack) })

@@ -253,9 +253,9 @@ impl Refill {
                     break;
                 }
                 let one = least(missing, Amount { bytes: 1, extents: 1 });
-                let scopes = evictions.over_share(catalog, disk, one, self.keeper).scopes;
-                let usual = scopes.into_iter().chain([scope]).map(|it| (it, Effort::Usual));
-                let mut tries = usual.chain([(scope, Effort::LastResort)]);
+                let over = evictions.over_share(catalog, disk, one, self.keeper);
+                let usual = over.scopes.iter().chain(&over.rest).map(|&it| (it, Effort::Usual));
+                let mut tries = usual.chain(over.rest.iter().map(|&it| (it, Effort::LastResort)));
                 if !tries.any(|(scope, effort)| evictions.evict_all_of(cx, scope, one, effort)) {
                     break;
                 }
