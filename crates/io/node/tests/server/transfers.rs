@@ -11,7 +11,7 @@ use std::{
 
 use kvkeep_protocol::{
     Address,
-    data::{Grant, Refusal, Write},
+    data::{ChunkRange, DataRequest, Grant, Refusal, Write},
     mount::{NodeMessage, NodeOrder},
     objects::CopyAt,
 };
@@ -208,4 +208,28 @@ fn chunks_that_wait_on_one_drive_take_no_memory_from_the_readers_of_another() {
         assert_eq!(rig.get(&on_second), Ok(()));
     }
     assert_eq!(receive(&mut stalled, id, &on_first), Ok(()));
+}
+
+#[test]
+fn a_range_of_a_block_gives_just_those_chunks_and_one_outside_it_is_refused() {
+    for dir in both_kinds() {
+        let mut rig = Rig::open(&dir.path().join("disk"));
+        let write = rig.put(0, 20 * CHUNK - 3);
+        let (body, mut peer) = (body(&write), rig.connect());
+        let mut read = |start, end: u32| {
+            let id = peer.begin_range(DataRequest::Read(read_of(&write)), Some(ChunkRange { start, end }));
+            let mut indexes = Vec::new();
+            peer.receive(id, end.saturating_sub(start).max(1), |index, chunk| {
+                assert!(body.chunks(CHUNK as usize).nth(index as usize) == Some(&chunk), "wrong bytes");
+                indexes.push(index);
+            })?;
+            Ok(indexes)
+        };
+        for (start, end) in [(8, 16), (0, 1), (16, 20), (0, 20)] {
+            assert_eq!(read(start, end), Ok(Vec::from_iter(start..end)));
+        }
+        for (start, end) in [(3, 3), (5, 2), (16, 21), (20, 28), (0, u32::MAX)] {
+            assert_eq!(read(start, end), Err(Refusal::Malformed));
+        }
+    }
 }
