@@ -32,7 +32,7 @@ impl Removal {
         Self { parts, answers: vec![Status::Miss.into(); keys.len()] }
     }
 
-    pub fn part(&mut self, group: usize) -> Option<&mut dyn Task> {
+    pub fn part(&mut self, group: usize) -> Option<&mut (dyn Task + 'static)> {
         Some(self.parts.get_mut(&group)?)
     }
 

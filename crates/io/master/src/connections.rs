@@ -21,10 +21,8 @@ use kvkeep_protocol::{
     Address, ConnectionId, Principal,
     control::{FromMaster, ToMaster},
     frame,
-    limits::MAX_PROBED_KEYS,
-    limits::max_lookup_keys,
-    objects::Reply,
-    objects::Request,
+    limits::{MAX_PROBED_KEYS, max_lookup_keys},
+    objects::{Reply, Request},
     relay::{RelayedReply, RelayedRequest, Route},
 };
 use parking_lot::{Mutex, RwLock};

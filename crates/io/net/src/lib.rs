@@ -42,7 +42,7 @@ pub use handshake::{HANDSHAKE_SHAPES, HANDSHAKE_TIMEOUT};
 pub use holder::Holder;
 pub use lane::{Lane, LaneReceiver, LaneSender};
 pub use link::{Accepted, FrameReader, Link};
-pub use master_links::{LinkEvent, LinkSender, MasterLinks};
+pub use master_links::{GroupEvent, LinkEvent, LinkSender, MasterLinks};
 pub use scratch::Scratch;
 pub use security::{Security, SecurityArgs};
 pub use sender::FrameSender;

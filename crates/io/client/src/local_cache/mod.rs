@@ -9,6 +9,7 @@ mod waits;
 mod writer;
 
 use std::{
+    collections::BTreeMap,
     io::{self, ErrorKind},
     ops::Range,
     sync::{Arc, Mutex, OnceLock, mpsc},
@@ -18,7 +19,7 @@ use std::{
 use kvkeep_local_cache::{LocalCache, Purge};
 use kvkeep_net::Threads;
 use kvkeep_node_server::ServedCache;
-use kvkeep_protocol::{Blocks, TenantId};
+use kvkeep_protocol::{Blocks, ClusterId, TenantId};
 use rustix::io::Errno;
 use tokio::{runtime::Handle, sync::oneshot, time};
 use tokio_util::sync::CancellationToken;
@@ -48,8 +49,8 @@ pub(crate) struct Local {
 struct Shared {
     /// Empty until the folder has opened.
     cache: Arc<OnceLock<LocalCache>>,
-    /// The tenant's latest purge, for a folder that opens only after it.
-    purge: Mutex<Option<Purge>>,
+    /// The tenant's latest purge in each group, for a folder that opens only after it.
+    purges: Mutex<BTreeMap<Option<ClusterId>, Purge>>,
     waits: Waits,
     most_readers: usize,
 }
@@ -59,7 +60,7 @@ impl Local {
     pub fn open(settings: &config::LocalCache, config: &Config, timers: Handle) -> Result<Arc<Self>, Error> {
         let most_readers = config.settings.streams;
         let shared =
-            Arc::new(Shared { cache: Arc::default(), purge: Mutex::default(), waits: Waits::default(), most_readers });
+            Arc::new(Shared { cache: Arc::default(), purges: Mutex::default(), waits: Waits::default(), most_readers });
         let local = Self {
             writer: Writer::start(shared.clone())?,
             readers: Threads::start("kvkeep-local", most_readers)?,
@@ -155,7 +156,7 @@ impl Local {
 
     /// Empties the cache, behind the writes that are waiting, unless that has been done for this purge of the tenant.
     pub fn purge(&self, purge: Purge) {
-        *self.shared.purge.lock().unwrap() = Some(purge);
+        self.shared.purges.lock().unwrap().insert(purge.cluster, purge);
         if self.shared.cache.get().is_some() {
             self.writer.purge(purge);
         }
@@ -216,8 +217,8 @@ async fn keep_opening(
         }
         time::sleep(REOPEN_PERIOD).await;
     }
-    let purge = *shared.purge.lock().unwrap();
-    purge.into_iter().for_each(|purge| shared.cache().purge(purge));
+    let purges = shared.purges.lock().unwrap().clone();
+    purges.into_values().for_each(|purge| shared.cache().purge(purge));
 }
 
 /// Whether only other settings or permissions can help.

@@ -125,20 +125,23 @@ fn carry_out(shared: &Shared, backlog: &Backlog, orders: Receiver<Order>) {
     let mut fills = HashMap::<_, Vec<Fill>>::new();
     // What may have been purged. It is claimed afresh if its next chunk shows that it was not.
     let mut in_doubt = HashMap::<_, Vec<Blocks>>::new();
-    let mut last_purge: Option<(Purge, Instant)> = None;
+    // For each group's cluster, its last purge and when the cache was erased for that.
+    let mut purges = HashMap::<_, (Purge, Instant)>::new();
     let mut has_written = false;
     for order in orders {
         let _wait = shared.waits.begin();
         // A call whose lookup began before a purge may still be given what was purged, or have a claim in the erased files.
-        let is_stale = |id: FillerId| last_purge.is_some_and(|(_, erased_at)| id.looked_up <= erased_at);
+        let since = |id: FillerId| purges.values().filter(move |(_, erased_at)| id.looked_up <= *erased_at);
+        let is_stale = |id| since(id).next().is_some();
         match order {
             Order::Adopt(id, fill) if is_stale(id) => drop(in_doubt.insert(id, vec![fill.blocks().clone()])),
             Order::Claim(id, run) if is_stale(id) => drop(in_doubt.insert(id, vec![run])),
             Order::Adopt(id, fill) => drop(fills.insert(id, vec![fill])),
             Order::Claim(id, run) => drop(fills.insert(id, shared.cache().fill(&run))),
             Order::Write(id, chunk) => {
-                let is_later = last_purge.is_some_and(|(purge, _)| chunk.generation >= Some(purge.below));
-                if let Some(ranges) = in_doubt.remove(&id).filter(|_| is_later) {
+                // Each group counts its own generations, and the chunk's may be any of them.
+                let is_later = |_: &_| since(id).all(|(purge, _)| chunk.generation >= Some(purge.below));
+                if let Some(ranges) = in_doubt.remove(&id).filter(is_later) {
                     fills.insert(id, ranges.iter().flat_map(|blocks| shared.cache().fill(blocks)).collect());
                 }
                 if chunk.arrived.elapsed() > chunk.longest_wait {
@@ -150,7 +153,7 @@ fn carry_out(shared: &Shared, backlog: &Backlog, orders: Receiver<Order>) {
             Order::End(id) => drop((fills.remove(&id), in_doubt.remove(&id))),
             // Every client hears of its tenant's last purge as it connects, however old that is.
             Order::Purge(purge) if shared.cache().was_opened_after(purge) => {}
-            Order::Purge(purge) if last_purge.is_some_and(|(last, _)| last == purge) => shared.cache().purge(purge),
+            Order::Purge(purge) if purges.values().any(|(last, _)| *last == purge) => shared.cache().purge(purge),
             Order::Purge(purge) => {
                 for (id, fills) in fills.drain() {
                     in_doubt.insert(id, fills.iter().map(|fill| fill.blocks().clone()).collect());
@@ -160,7 +163,7 @@ fn carry_out(shared: &Shared, backlog: &Backlog, orders: Receiver<Order>) {
                 if std::mem::take(&mut has_written) {
                     shared.cache().erase();
                 }
-                last_purge = Some((purge, Instant::now()));
+                purges.insert(purge.cluster, (purge, Instant::now()));
             }
             Order::Run(work) => work(shared.cache()),
         }

@@ -70,7 +70,6 @@ struct State {
     /// The addresses whose last dial found a mistake in the set-up.
     rejections: BTreeMap<Address, Rejection>,
     open: BTreeMap<ConnectionId, Open>,
-    last_connection: u64,
     has_awaited_rivals: bool,
     /// When the link to a primary was last lost, or a dial first failed without one.
     unled_since: Option<Instant>,
@@ -179,10 +178,14 @@ impl Dialler {
     }
 
     fn take_settings(self: &Rc<Self>, settings: &MasterList, given: &[Address]) {
-        if let Some(id) = settings.id {
+        let is_worker = matches!(self.endpoint.role(), Role::Tenant(_));
+        if settings.is_retired && is_worker {
+            // The settings take only a successor in its place, so nothing of it need be remembered.
+            self.state.borrow_mut().binding = Binding::default();
+        } else if let Some(id) = settings.id {
             let seeds = if settings.file.is_some() { &settings.addresses } else { given };
             // Nodes must join a pending cluster, since it waits for witnesses.
-            let must_wait = settings.is_pending && matches!(self.endpoint.role(), Role::Tenant(_));
+            let must_wait = settings.is_pending && is_worker;
             if let Err(outdated) = self.state.borrow_mut().binding.told(id, seeds, must_wait) {
                 tracing::error!("{outdated}");
             }
@@ -370,11 +373,9 @@ impl Dialler {
     }
 
     async fn serve(self: &Rc<Self>, address: &Address, mut link: Link, is_wanted: fn(&Announce) -> bool) -> io::Error {
-        self.state.borrow_mut().last_connection += 1;
-        let connection = ConnectionId(self.state.borrow().last_connection);
+        let connection = self.links.add(link.sender);
         let open = Open { address: address.clone(), announce: None, held: Vec::new() };
         self.state.borrow_mut().open.insert(connection, open);
-        self.links.0.write().unwrap().insert(connection, link.sender);
         let _connected = Connected(self, connection);
         self.emit(LinkEvent::Up(connection));
         loop {
@@ -459,7 +460,7 @@ impl Dialler {
         drop(state);
         going.into_iter().for_each(|connection| self.close(connection));
         if let Some(left) = earlier.filter(|_| cluster != earlier) {
-            tracing::warn!(cluster = %left, "leaving a cluster, since the settings name another");
+            tracing::warn!(cluster = %left, "leaving a cluster, since the settings name another or have retired it");
             self.hurry.notify_waiters();
         }
     }
