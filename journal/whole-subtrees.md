@@ -63,8 +63,12 @@ A client of 0.5.0 never gets that answer, and asks again until its deadline. **T
 | Grant a run that was passed, and evict it afterwards | Needs no new message, but says `SAVED` of a block that is known to be out of reach |
 | Decline every save whose parent is missing | Breaks sliding windows |
 | Remember evictions for good | A sliding window that returns after its eviction would be declined for good, since the block before it was once stored |
+| An argument that allows a gap, and a decline without it | Exact, and it would spare the masters their memory. But every program that saves windows would silently stop hitting until it was changed, and steps that race would be declined |
+| **The client remembers where its prefixes ended** | Chosen for saves that come later |
 
-So a missing parent counts as a surprise for 30 to 60 s, and after that as the caller's choice. A save that comes later is still stored behind the gap. Only a new argument could tell the two apart.
+So a missing parent is a surprise to anyone for 30 to 60 s. After that it is one only to a client whose own save, match or load ended at that block, and its request says so.
+The first guess was that only a new argument could tell a surprise from a window, but the client already knows what it has told its caller. It forgets the block once it has answered `DECLINED`,
+so a window that happens to start there is declined for a minute, and not for good. A caller that never saw the block stored through this client is taken to mean the gap.
 The prototype's table forgot entries on collisions, and at a failover. The sets that replace it are exact and on every master, though not in snapshots.
 
 ## Races

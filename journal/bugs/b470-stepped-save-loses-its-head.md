@@ -1,6 +1,6 @@
 # B470: a prompt that is saved in steps loses its head
 
-Open for a save that comes over 30 s after the eviction (`tests/known_bugs/room/late_save_behind_an_evicted_head.py`). The rest was fixed in two parts. The second is the hold and the decline of [whole subtrees](../whole-subtrees.md), in 0.6.0. **Found by** a test of pinned prompts (model-run), as a lead. 6b3d1a5 has it too.
+Fixed in three parts. The hold, the decline and the client's memory are in [whole subtrees](../whole-subtrees.md). **Found by** a test of pinned prompts (model-run), as a lead. 6b3d1a5 has it too.
 
 **How it showed.** A quota of 6,000 blocks is full of lone keys that were never read. Three prompts of 1,000 blocks are saved side by side, 64 blocks to a call. Each ended with 936 blocks stored, and its first 64 gone.
 
@@ -31,4 +31,4 @@ The first version kept a few unread blocks for ever if all others had been read,
 | Let a caller say that more of the chain will follow | It would close the rest, but needs a new argument in each client and adapter |
 
 **Tests.** `prompts_that_are_saved_in_steps_load_whole`, `a_save_that_goes_on_from_an_evicted_block_is_declined_and_so_are_its_later_steps`, and in the simulator
-`a_prompt_that_is_saved_in_steps_is_whole_or_declined`.
+`a_prompt_that_is_saved_in_steps_is_whole_or_declined`, whose last step comes 70 s late.

@@ -9,8 +9,8 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    CallError, Cause, Effect, Failure, Job, Outcome, group::Group, masters::Masters, matches::Matches, peers::Peers,
-    tally::Tally, timing::Terms, transfers::Transfers,
+    CallError, Cause, Effect, Failure, Job, Outcome, chain_ends::ChainEnds, group::Group, masters::Masters,
+    matches::Matches, peers::Peers, tally::Tally, timing::Terms, transfers::Transfers,
 };
 
 pub(crate) type FillRandom = dyn FnMut(&mut [u8]) + Send;
@@ -42,6 +42,7 @@ pub(crate) struct Context<'a> {
     pub cluster: Option<ClusterId>,
     pub masters: &'a mut Masters,
     pub matches: &'a mut Matches,
+    pub chain_ends: &'a mut ChainEnds,
     pub tally: &'a mut Tally,
     pub own_disk: Option<NamespaceId>,
     pub former_disk: Option<NamespaceId>,
@@ -61,6 +62,7 @@ impl Process {
             cluster: group.cluster,
             masters: &mut group.masters,
             matches: &mut group.matches,
+            chain_ends: &mut group.chain_ends,
             tally: &mut group.tally,
             own_disk: group.own_disk,
             former_disk: group.former_disk,

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use kvkeep_protocol::{ClusterId, ConnectionId, ExtentGeneration, NamespaceId, Time, objects::Request};
 
-use crate::{CallError, Effect, masters::Masters, matches::Matches, tally::Tally, timing::earliest};
+use crate::{
+    CallError, Effect, chain_ends::ChainEnds, masters::Masters, matches::Matches, tally::Tally, timing::earliest,
+};
 
 #[derive(Default)]
 pub(crate) struct Group {
@@ -12,6 +14,7 @@ pub(crate) struct Group {
     pub cluster: Option<ClusterId>,
     pub masters: Masters,
     pub matches: Matches,
+    pub chain_ends: ChainEnds,
     pub tally: Tally,
     pub own_disk: Option<NamespaceId>,
     pub former_disk: Option<NamespaceId>,

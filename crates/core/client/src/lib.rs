@@ -4,6 +4,7 @@
 //! its [`Effect`]s in order. It moves each chunk of a body through [`chunks`].
 
 mod call;
+mod chain_ends;
 pub mod chunks;
 mod context;
 mod effect;

@@ -517,6 +517,9 @@ impl Load {
         if let Some((id, _)) = self.lookup.take() {
             cx.masters.forget(id);
         }
+        if let Some(end) = self.slots.from(0).iter().take_while(|slot| self.prefix && slot.is_hit()).last() {
+            cx.chain_ends.note(self.slots.keys[end.buffers.end - 1]);
+        }
         if self.prefix
             && !self.goal.is_use()
             && self.goal.miss_weight() > 0

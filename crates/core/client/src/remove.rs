@@ -29,6 +29,7 @@ impl Remove {
     }
 
     fn ask(&mut self, cx: &mut Context, index: usize, object: Option<ObjectId>) {
+        cx.chain_ends.forget(self.keys[index]);
         let request = Request::Remove { key: self.keys[index], object };
         self.in_flight.insert(cx.masters.ask(cx.now, self.call, request, cx.effects), (index, object.is_some()));
     }

@@ -275,6 +275,7 @@ impl Save {
             will_keep: self.keep.is_some(),
             great_depths: indexes.iter().filter_map(|&index| self.chain.great_depth(index)).collect(),
             fills_gap: self.fills_gap(indexes[0]),
+            counts_on_parent: indexes[0] == 0 && self.chain.parent().is_some_and(|it| cx.chain_ends.contains(it)),
         };
         let ask = if self.was_granted { Masters::ask_first } else { Masters::ask };
         let id = ask(cx.masters, cx.now, self.terms.id, Request::Reserve(reserve), cx.effects);
@@ -412,6 +413,12 @@ impl Save {
             cx.masters.tell(Request::Unsaved(unsaved.collect()), cx.effects);
         }
         let answers: Vec<_> = self.answers.iter().flatten().copied().collect();
+        let is_stored = |answer: &&Answer| matches!(answer.status, Status::Saved | Status::Exists | Status::Busy);
+        match (answers.iter().take_while(is_stored).count().checked_sub(1), self.chain.parent()) {
+            (Some(end), _) if self.chain.is_prefix => cx.chain_ends.note(self.chain.key(end)),
+            (None, Some(parent)) if self.declined_from == Some(0) => cx.chain_ends.forget(parent),
+            _ => {}
+        }
         cx.tally.saved(cx.now, &answers);
         Outcome::Answers(answers)
     }

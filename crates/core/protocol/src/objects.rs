@@ -222,6 +222,9 @@ pub struct Reserve {
     /// Later runs of the first object's chain may be stored, so its client would ask again after [`Reserved::Declined`].
     #[wire(added)]
     pub fills_gap: bool,
+    /// The client has seen the first object's parent stored, so the chain is declined if that is missing.
+    #[wire(added)]
+    pub counts_on_parent: bool,
 }
 
 /// A block of another chain, which may not be stored yet, or ever.
@@ -260,6 +263,7 @@ impl Reserve {
             will_keep: false,
             great_depths: Vec::new(),
             fills_gap: false,
+            counts_on_parent: false,
         }
     }
 }

@@ -37,6 +37,8 @@ pub enum Guard {
     RecentGoLast,
     /// Broken: a save is stored though the block before it has just been evicted.
     NoSaveBehindGap,
+    /// Broken: a save is stored behind a block that its client saw, and that was evicted long ago.
+    NoLateSaveBehindGap,
     /// Broken: a further copy stands outside its object's chain.
     CopiesShareLinks,
     /// Broken: the records of a snapshot are not linked to their parents.

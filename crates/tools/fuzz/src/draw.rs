@@ -59,6 +59,7 @@ impl Draw {
             will_keep: self.0.random_bool(0.1),
             great_depths: Vec::new(),
             fills_gap: false,
+            counts_on_parent: false,
         }
     }
 

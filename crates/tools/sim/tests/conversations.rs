@@ -37,6 +37,7 @@ fn followers_that_stay_a_fresh_chain_that_goes_and_a_save_behind_a_gap_are_caugh
         (Guard::WholeSubtrees, "stays behind it"),
         (Guard::RecentGoLast, "was just saved"),
         (Guard::NoSaveBehindGap, "was stored behind"),
+        (Guard::NoLateSaveBehindGap, "cached blocks was [Saved"),
     ] {
         let is_caught = |seed| run_steps(seed, &[guard]).is_some_and(|it| it.detail.contains(finding));
         assert!((0..SEEDS).into_par_iter().any(is_caught), "{guard:?}");

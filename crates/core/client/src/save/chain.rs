@@ -56,6 +56,11 @@ impl Chain {
         if self.is_prefix { &self.keys[..self.position(buffer)] } else { &[] }
     }
 
+    /// The block that comes before the first buffer's.
+    pub fn parent(&self) -> Option<KeyDigest> {
+        self.leading_to(0).last().copied()
+    }
+
     pub fn blocks(&self, run: Range<usize>, object: ObjectId) -> Blocks {
         let keys = self.keys[self.position(run.start)..self.position(run.end)].into();
         Blocks { object, block_size: self.sizes[run.start], first: 0, keys }

@@ -1,7 +1,7 @@
 //! The blocks that were evicted lately. Every master keeps them, so that a new primary knows them too.
 //!
 //! A save that goes on from such a block counted on it. One that goes on from a block which has long been missing is taken to
-//! know that, as an engine with a sliding window does. So a block is forgotten after one or two [`PERIOD`]s.
+//! know that, as an engine with a sliding window does, unless its client saw the block stored. So a block is forgotten after one or two [`PERIOD`]s.
 
 use std::{hash::BuildHasher, time::Duration};
 
@@ -51,7 +51,7 @@ impl RecentEvictions {
         }
     }
 
-    fn insert(&mut self, now: Time, name: Name) {
+    pub fn insert(&mut self, now: Time, name: Name) {
         let present = &self.periods[0];
         if now >= present.began + PERIOD || present.hashes.len() >= MAX_BLOCKS {
             self.periods.swap(0, 1);

@@ -97,6 +97,7 @@ fn save(world: &mut World, draw: &mut Draw) {
         will_keep: false,
         great_depths: Vec::new(),
         fills_gap: false,
+        counts_on_parent: false,
     };
     world.request(client, Request::Reserve(reserve));
 }

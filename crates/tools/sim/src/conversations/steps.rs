@@ -26,6 +26,8 @@ const LIGHT_FLOOD: usize = 8;
 const HEAVY_FLOOD: usize = 100;
 /// Longer than the hold.
 const PAUSE: Duration = Duration::from_secs(3);
+/// Longer than the masters remember an eviction.
+const LATE: Duration = Duration::from_secs(70);
 
 pub fn run_steps(seed: u64, broken: &[Guard]) -> Option<Violation> {
     probe::set_broken(broken);
@@ -35,8 +37,10 @@ pub fn run_steps(seed: u64, broken: &[Guard]) -> Option<Violation> {
     for round in 0..ROUNDS {
         favourites.iter().for_each(|keys| world.load_or_save(client, keys));
         world.run_for(PAUSE);
-        world.save_in_steps(client, if round % 4 == 3 { HEAVY_FLOOD } else { LIGHT_FLOOD });
+        world.save_in_steps(client, if round % 4 == 3 { HEAVY_FLOOD } else { LIGHT_FLOOD }, SETTLED);
     }
+    favourites.iter().for_each(|keys| world.load_or_save(client, keys));
+    world.save_in_steps(client, HEAVY_FLOOD, LATE);
     probe::set_broken(&[]);
     let was_cut = probe::take_reached().contains_key("master: a save went on from an evicted block");
     assert!(world.oracle.violation.is_some() || was_cut, "no first step was evicted");
@@ -56,12 +60,11 @@ impl World {
         }
     }
 
-    fn save_in_steps(&mut self, client: HostId, flood: usize) {
+    fn save_in_steps(&mut self, client: HostId, flood: usize, pause: Duration) {
         let keys = self.new_keys(2 * STEP);
         self.offer_prompt(client, &keys[..STEP], 0, None);
         let saved_at = self.now;
         for _ in 0..flood {
-            // The masters forget an eviction after half a minute.
             if self.cached(client, &keys) < STEP {
                 break;
             }
@@ -72,7 +75,7 @@ impl World {
         if head < STEP && flood == LIGHT_FLOOD && self.now < saved_at + Duration::from_secs(2) {
             self.oracle.violate(Promise::Chains, format!("a step that was just saved has {head} blocks left"));
         }
-        self.run_for(SETTLED);
+        self.run_for(pause);
         let head = self.cached(client, &keys);
         let statuses = self.offer_prompt(client, &keys, STEP, None);
         if statuses != [if head == STEP { Status::Saved } else { Status::Declined }; STEP] {

@@ -59,6 +59,14 @@ impl Evictions {
         self.is_evicted(cx, block) && !self.gaps.returning.contains_key(&block) && reservations.get(block).is_none()
     }
 
+    /// A client saw this block stored. If it is missing now, it is a gap, whenever and however it went.
+    pub fn counted_on(&self, cx: &mut Context, reservations: &Reservations, block: Name) {
+        let is_missing = cx.catalog.copies(block).next().is_none() && reservations.get(block).is_none();
+        if is_missing && !probe::broken(Guard::NoLateSaveBehindGap) {
+            cx.ranking.evicted.insert(cx.now, block);
+        }
+    }
+
     fn is_evicted(&self, cx: &Context, block: Name) -> bool {
         let mut copies = cx.catalog.copies(block).peekable();
         match copies.peek() {
