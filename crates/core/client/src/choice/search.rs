@@ -10,11 +10,11 @@ use kvkeep_protocol::{KeyDigest, RequestId, Time, limits::MAX_PROBED_KEYS, objec
 
 use super::{Chosen, Offer, choose};
 use crate::{
-    CallId, Outcome,
+    Outcome,
     context::{Process, Step},
     group::Group,
     masters::PROBE_PATIENCE,
-    timing::earliest,
+    timing::{Terms, earliest},
 };
 
 /// So many of a long prompt's last keys are all in the first sample.
@@ -23,10 +23,12 @@ const DENSE_TAIL: usize = 40;
 const LEAST_PATIENCE: Duration = Duration::from_millis(3);
 
 pub(crate) struct Search {
-    call: CallId,
+    terms: Terms,
     keys: Vec<KeyDigest>,
     inquiries: Vec<Inquiry>,
     first_answer: Option<Time>,
+    /// When the groups were last asked again.
+    asked_again: Option<Time>,
 }
 
 /// What is known of one group.
@@ -74,9 +76,9 @@ impl Inquiry {
 }
 
 impl Search {
-    pub fn new(call: CallId, keys: Vec<KeyDigest>, groups: impl Iterator<Item = usize>) -> Self {
+    pub fn new(terms: Terms, keys: Vec<KeyDigest>, groups: impl Iterator<Item = usize>) -> Self {
         let inquiries = groups.map(|group| Inquiry { group, offer: None, most: keys.len(), stage: Stage::ToAsk });
-        Self { call, inquiries: inquiries.collect(), keys, first_answer: None }
+        Self { terms, asked_again: None, inquiries: inquiries.collect(), keys, first_answer: None }
     }
 
     /// With `None`, the group's masters can't answer probes.
@@ -106,13 +108,13 @@ impl Search {
             if !self.ask_again_where_it_matters() {
                 return Step::Done(self.give_up());
             }
+            self.asked_again = Some(process.now);
         }
     }
 
     /// Sends the probes that are due, and leaves out the groups that are late. If any other owes an answer, says until when to wait.
     fn ask_and_await(&mut self, process: &mut Process, groups: &mut [Group]) -> Option<Option<Time>> {
-        let (now, worth_until) = (process.now, self.first_answer.map(|first| first + self.patience()));
-        let mut wait = None;
+        let (now, round_ends, mut wait) = (process.now, self.round_ends(), None);
         for inquiry in &mut self.inquiries {
             let Group { masters, is_live, refusal, .. } = &mut groups[inquiry.group];
             if matches!(inquiry.stage, Stage::Asked(id, _) if !masters.owes_probe(id)) {
@@ -121,15 +123,13 @@ impl Search {
             if let Stage::ToAsk = inquiry.stage {
                 let sample = inquiry.sample();
                 let keys = sample.iter().map(|&at| self.keys[at]).collect();
-                if let Some(id) = masters.probe(now, self.call, keys, &mut process.effects) {
+                if let Some(id) = masters.probe(now, self.terms.id, keys, &mut process.effects) {
                     inquiry.stage = Stage::Asked(id, sample);
                 }
             }
             if let Stage::ToAsk | Stage::Asked(..) = inquiry.stage {
                 // Until some group answers there is nothing to choose from.
-                let until = self.first_answer.and_then(|_| {
-                    earliest([masters.probes_late_at(), worth_until.filter(|_| inquiry.offer.is_none())])
-                });
+                let until = round_ends.and(earliest([masters.probes_late_at(), round_ends]));
                 if !*is_live || refusal.is_some() || until.is_some_and(|until| until <= now) {
                     inquiry.stage = Stage::LeftOut;
                 } else {
@@ -140,10 +140,14 @@ impl Search {
         wait
     }
 
-    /// How long after the first answer another could still be worth its wait, by how much of the prompt is missing.
-    fn patience(&self) -> Duration {
+    /// After the first answer, another is worth a wait that depends on how much of the prompt is still missing.
+    fn round_ends(&self) -> Option<Time> {
+        let first = self.first_answer?;
+        if let Some(asked) = self.asked_again {
+            return Some(asked + (first - self.terms.began) + PROBE_PATIENCE);
+        }
         let missing = (self.keys.len() - self.longest()) as f64 / self.keys.len().max(1) as f64;
-        PROBE_PATIENCE.mul_f64((2.0 * missing).min(1.0)).max(LEAST_PATIENCE)
+        Some(first + PROBE_PATIENCE.mul_f64((2.0 * missing).min(1.0)).max(LEAST_PATIENCE))
     }
 
     fn longest(&self) -> usize {

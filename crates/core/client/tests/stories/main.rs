@@ -1,5 +1,6 @@
 //! Each test plays the masters and nodes by hand, and checks what the client does next.
 
+mod groups;
 mod keeps;
 mod loads;
 mod local_cache;
