@@ -9,7 +9,7 @@ from __future__ import annotations
 import time
 from collections.abc import Iterable
 
-from kvkeep._native import Kind, copy_of
+from kvkeep._native import copy_of
 from kvkeep._types import Buffer, Key, Request
 
 
@@ -39,7 +39,7 @@ def ready(request: Request, default_timeout: float) -> Request:
     began, buffers = time.monotonic(), request.buffers
     if all(isinstance(items, (list, tuple)) for items in (request.keys, buffers, request.beside)):
         return request
-    if request.kind in (Kind.PUT, Kind.SAVE_PREFIX) and not isinstance(buffers, (list, tuple)):
+    if request.kind in ("put", "save_prefix") and not isinstance(buffers, (list, tuple)):
         # It may yield each block in the same buffer.
         buffers = map(copy_of, buffers)
     request = request._replace(

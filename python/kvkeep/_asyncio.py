@@ -10,7 +10,6 @@ from weakref import WeakSet
 
 from kvkeep._client import Client
 from kvkeep._errors import BufferSizeError, ClosedError
-from kvkeep._native import Kind
 from kvkeep._queue import Completion, Queue, new_id
 from kvkeep._types import Buffer, Key, Request, Result, Status, hits, leading_hits, noted, statuses
 
@@ -91,7 +90,7 @@ class AsyncClient:
         pin: bool = False,
         keep: float | None = None,
     ) -> list[Status]:
-        return statuses(await self._run(Request(Kind.PUT, keys, buffers, timeout, copies, ttl, pin, keep=keep)))
+        return statuses(await self._run(Request("put", keys, buffers, timeout, copies, ttl, pin, keep=keep)))
 
     async def save_prefix(
         self,
@@ -109,7 +108,7 @@ class AsyncClient:
         return statuses(
             await self._run(
                 Request(
-                    Kind.SAVE_PREFIX,
+                    "save_prefix",
                     keys,
                     buffers,
                     timeout,
@@ -126,7 +125,7 @@ class AsyncClient:
     async def get(self, key: Key, *, timeout: float | None = None, recompute_rate: float | None = None) -> bytes | None:
         deadline = time.monotonic() + (self._client.timeout if timeout is None else timeout)
         while True:
-            [found] = await self._run(Request(Kind.SIZES, [key], (), timeout, recompute_rate=recompute_rate))
+            [found] = await self._run(Request("sizes", [key], (), timeout, recompute_rate=recompute_rate))
             if found.status is not Status.HIT:
                 return None
             buffer = bytearray(found.size)
@@ -151,7 +150,7 @@ class AsyncClient:
         timeout: float | None = None,
         recompute_rate: float | None = None,
     ) -> list[Result]:
-        return await self._run(Request(Kind.GET, keys, buffers, timeout, recompute_rate=recompute_rate))
+        return await self._run(Request("get", keys, buffers, timeout, recompute_rate=recompute_rate))
 
     async def load_prefix(
         self,
@@ -162,23 +161,23 @@ class AsyncClient:
         recompute_rate: float | None = None,
     ) -> int:
         return leading_hits(
-            await self._run(Request(Kind.LOAD_PREFIX, keys, buffers, timeout, recompute_rate=recompute_rate))
+            await self._run(Request("load_prefix", keys, buffers, timeout, recompute_rate=recompute_rate))
         )
 
     async def match_prefix(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
-        return leading_hits(await self._run(Request(Kind.MATCH_PREFIX, keys, (), timeout)))
+        return leading_hits(await self._run(Request("match_prefix", keys, (), timeout)))
 
     async def prefetch(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
-        return leading_hits(await self._run(Request(Kind.PREFETCH, keys, (), timeout)))
+        return leading_hits(await self._run(Request("prefetch", keys, (), timeout)))
 
     async def exists(self, keys: Sequence[Key], *, timeout: float | None = None) -> list[bool]:
-        return hits(await self._run(Request(Kind.EXISTS, keys, (), timeout)))
+        return hits(await self._run(Request("exists", keys, (), timeout)))
 
     async def remove(self, key: Key, *, timeout: float | None = None) -> Status:
         return (await self.remove_many([key], timeout=timeout))[0]
 
     async def remove_many(self, keys: Sequence[Key], *, timeout: float | None = None) -> list[Status]:
-        return statuses(await self._run(Request(Kind.REMOVE, keys, (), timeout)))
+        return statuses(await self._run(Request("remove", keys, (), timeout)))
 
     def close(self) -> None:
         """Cancels the calls under way. The `Client` stays open."""

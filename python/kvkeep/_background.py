@@ -12,9 +12,9 @@ from typing import NamedTuple, Self
 
 from kvkeep._client import Client
 from kvkeep._errors import ClosedError, ForkedError
-from kvkeep._native import Kind, copy_of, size_of
+from kvkeep._native import copy_of, size_of
 from kvkeep._queue import Completion, new_id
-from kvkeep._types import Buffer, Key, Request, Status, noted
+from kvkeep._types import Buffer, Key, Kind, Request, Status, noted
 
 _log = logging.getLogger("kvkeep")
 
@@ -85,7 +85,7 @@ class BackgroundSaver:
         keep: float | None = None,
     ) -> bool:
         """Starts a `Client.save_prefix`. False if it was shed, and then `on_done` is never called."""
-        return self._start(Kind.SAVE_PREFIX, keys, buffers, on_done, copy, keep)
+        return self._start("save_prefix", keys, buffers, on_done, copy, keep)
 
     def put_many(
         self,
@@ -97,7 +97,7 @@ class BackgroundSaver:
         keep: float | None = None,
     ) -> bool:
         """Starts a `Client.put_many`. False if it was shed, and then `on_done` is never called."""
-        return self._start(Kind.PUT, keys, buffers, on_done, copy, keep)
+        return self._start("put", keys, buffers, on_done, copy, keep)
 
     def _start(
         self,

@@ -3,19 +3,20 @@
 from __future__ import annotations
 
 import os
-import time
 from collections.abc import Iterable, Sequence
-from typing import Self
+from typing import Self, cast
 
 from kvkeep import _native
-from kvkeep._arguments import gathered, gathered_keys, ready, time_left
+from kvkeep._arguments import ready
 from kvkeep._errors import ConfigError
-from kvkeep._native import Kind, Location, Prefix
+from kvkeep._native import Location, Prefix
 from kvkeep._queue import Queue
 from kvkeep._types import (
     Buffer,
     Key,
+    Kind,
     Origin,
+    RawAnswer,
     Request,
     Result,
     Status,
@@ -109,7 +110,12 @@ class Client:
         return self._timeout
 
     def _run(self, request: Request) -> list[Result]:
-        return noted(to_results(self._native.run(ready(request, self._timeout))))
+        return noted(to_results(self._native.run(ready(request, self._timeout))[0]))
+
+    def _find(self, request: Request) -> tuple[list[RawAnswer], Location | None, Prefix | None]:
+        found = self._native.run(ready(request, self._timeout))
+        noted(to_results(found[0]))
+        return found
 
     def put(
         self,
@@ -142,7 +148,7 @@ class Client:
         keep: float | None = None,
     ) -> list[Status]:
         """As `put`, for each key."""
-        return statuses(self._run(Request(Kind.PUT, keys, buffers, timeout, copies, ttl, pin, keep=keep)))
+        return statuses(self._run(Request("put", keys, buffers, timeout, copies, ttl, pin, keep=keep)))
 
     def save_prefix(
         self,
@@ -165,7 +171,7 @@ class Client:
         return statuses(
             self._run(
                 Request(
-                    Kind.SAVE_PREFIX,
+                    "save_prefix",
                     keys,
                     buffers,
                     timeout,
@@ -181,7 +187,7 @@ class Client:
 
     def get(self, key: Key, *, timeout: float | None = None, recompute_rate: float | None = None) -> bytes | None:
         """The object, or `None` unless it is a hit."""
-        answers, body = self._native.get(key, timeout, recompute_rate)
+        answers, body = self._native.get(Request("locate", [key], (), timeout, recompute_rate=recompute_rate))
         noted(to_results(answers))
         return body
 
@@ -203,7 +209,7 @@ class Client:
         recompute_rate: float | None = None,
     ) -> list[Result]:
         """As `get_into`, for each key."""
-        return self._run(Request(Kind.GET, keys, buffers, timeout, recompute_rate=recompute_rate))
+        return self._run(Request("get", keys, buffers, timeout, recompute_rate=recompute_rate))
 
     def load_prefix(
         self,
@@ -214,30 +220,26 @@ class Client:
         recompute_rate: float | None = None,
     ) -> int:
         """How many leading buffers now hold their object. Each must be exactly its object's size."""
-        return leading_hits(self._run(Request(Kind.LOAD_PREFIX, keys, buffers, timeout, recompute_rate=recompute_rate)))
+        return leading_hits(self._run(Request("load_prefix", keys, buffers, timeout, recompute_rate=recompute_rate)))
 
     def locate_prefix(
         self, keys: Sequence[Key], *, timeout: float | None = None, recompute_rate: float | None = None, size: int = 0
     ) -> Prefix:
         """Begins a `load_prefix` whose buffers come a few at a time. `size` is about how many bytes they add up to."""
-        began, listed = time.monotonic(), gathered_keys(keys)
-        left = time_left(timeout, self._timeout, began)
-        answers, prefix = self._native.locate_prefix(listed, left, recompute_rate, size)
-        noted(to_results(answers))
-        return prefix
+        request = Request("locate_prefix", keys, (), timeout, recompute_rate=recompute_rate, size=size)
+        return cast(Prefix, self._find(request)[2])
 
     def read_prefix(self, prefix: Prefix, first: int, buffers: Iterable[Buffer]) -> list[Origin]:
         """Reads the blocks from `first` on, by the deadline and the `recompute_rate` of `locate_prefix`.
 
         It returns where each came from, for the leading buffers that now hold their object.
         """
-        answers = self._native.read_prefix(prefix, first, gathered(buffers))
-        noted(to_results(answers))
+        answers, _, _ = self._find(Request("read_prefix", (), buffers, None, prefix=prefix, first=first))
         return list(filter(None, to_origins(answers)))
 
     def prefetch(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
         """Brings the longest cached prefix into the local cache. How many leading keys are then there."""
-        return leading_hits(self._run(Request(Kind.PREFETCH, keys, (), timeout)))
+        return leading_hits(self._run(Request("prefetch", keys, (), timeout)))
 
     def origins(
         self, keys: Sequence[Key], *, prefix: bool = False, readers: int = 1, timeout: float | None = None
@@ -246,34 +248,31 @@ class Client:
 
         In the cluster's hit rate, a miss counts once for each of the `readers` that would have loaded it.
         """
-        kind = Kind.PREFIX_ORIGINS if prefix else Kind.ORIGINS
-        answers = self._native.run(ready(Request(kind, keys, (), timeout, readers=readers), self._timeout))
-        noted(to_results(answers))
-        return to_origins(answers)
+        kind: Kind = "prefix_origins" if prefix else "origins"
+        return to_origins(self._find(Request(kind, keys, (), timeout, readers=readers))[0])
 
     def match_prefix(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
         """How many leading keys are cached: a hint for schedulers, which does not count as a use."""
-        return leading_hits(self._run(Request(Kind.MATCH_PREFIX, keys, (), timeout)))
+        return leading_hits(self._run(Request("match_prefix", keys, (), timeout)))
 
     def exists(self, keys: Sequence[Key], *, timeout: float | None = None) -> list[bool]:
         """Whether each key is cached and can be read now. It does not count as a use."""
-        return hits(self._run(Request(Kind.EXISTS, keys, (), timeout)))
+        return hits(self._run(Request("exists", keys, (), timeout)))
 
     def exists_locally(self, keys: Sequence[Key], *, timeout: float | None = None) -> list[bool]:
         """Whether each key is cached, and this machine's local cache holds its object. It does not count as a use."""
-        return hits(self._run(Request(Kind.EXISTS_LOCALLY, keys, (), timeout)))
+        return hits(self._run(Request("exists_locally", keys, (), timeout)))
 
     def locate(self, key: Key, *, timeout: float | None = None) -> Location | None:
         """The first half of a get."""
-        answers, location = self._native.locate(key, timeout)
-        noted(to_results(answers))
-        return location
+        return self._find(Request("locate", [key], (), timeout))[1]
 
     def read_into(
         self, location: Location, buffer: Buffer, *, timeout: float | None = None, recompute_rate: float | None = None
     ) -> Result:
         """Reads that very object if its key still holds it, and otherwise gives `MISS` or `UNAVAILABLE`."""
-        return noted(to_results(self._native.read_into(location, buffer, timeout, recompute_rate)))[0]
+        request = Request("read_into", (), [buffer], timeout, recompute_rate=recompute_rate, location=location)
+        return self._run(request)[0]
 
     def remove(self, key: Key, *, timeout: float | None = None) -> Status:
         """`REMOVED`, `MISS` or `UNAVAILABLE`."""
@@ -281,7 +280,7 @@ class Client:
 
     def remove_many(self, keys: Sequence[Key], *, timeout: float | None = None) -> list[Status]:
         """As `remove`, for each key."""
-        return statuses(self._run(Request(Kind.REMOVE, keys, (), timeout)))
+        return statuses(self._run(Request("remove", keys, (), timeout)))
 
     def set_key_space(self, model: str, id: str) -> None:
         """Tells operators which model this worker serves. `id` should be equal for workers that make the same keys."""

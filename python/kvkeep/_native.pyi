@@ -1,9 +1,9 @@
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from os import PathLike
-from typing import ClassVar, final
+from typing import final
 
 from kvkeep._errors import Error
-from kvkeep._types import Buffer, Key, RawAnswer, Request
+from kvkeep._types import Buffer, RawAnswer, Request
 
 __commit__: str
 __version__: str
@@ -40,21 +40,6 @@ class Prefix:
     def __len__(self) -> int: ...
 
 @final
-class Kind:
-    GET: ClassVar[Kind]
-    LOAD_PREFIX: ClassVar[Kind]
-    PUT: ClassVar[Kind]
-    SAVE_PREFIX: ClassVar[Kind]
-    EXISTS: ClassVar[Kind]
-    SIZES: ClassVar[Kind]
-    EXISTS_LOCALLY: ClassVar[Kind]
-    MATCH_PREFIX: ClassVar[Kind]
-    ORIGINS: ClassVar[Kind]
-    PREFIX_ORIGINS: ClassVar[Kind]
-    PREFETCH: ClassVar[Kind]
-    REMOVE: ClassVar[Kind]
-
-@final
 class Client:
     def __new__(
         cls,
@@ -69,18 +54,8 @@ class Client:
         rack: str | None,
         encrypt: bool,
     ) -> Client: ...
-    def run(self, request: Request) -> list[RawAnswer]: ...
-    def locate(self, key: Key, timeout: float | None) -> tuple[list[RawAnswer], Location | None]: ...
-    def read_into(
-        self, location: Location, buffer: Buffer, timeout: float | None, recompute_rate: float | None
-    ) -> list[RawAnswer]: ...
-    def locate_prefix(
-        self, keys: Iterable[Key], timeout: float | None, recompute_rate: float | None, size: int
-    ) -> tuple[list[RawAnswer], Prefix]: ...
-    def read_prefix(self, prefix: Prefix, first: int, buffers: Iterable[Buffer]) -> list[RawAnswer]: ...
-    def get(
-        self, key: Key, timeout: float | None, recompute_rate: float | None
-    ) -> tuple[list[RawAnswer], bytes | None]: ...
+    def run(self, request: Request) -> tuple[list[RawAnswer], Location | None, Prefix | None]: ...
+    def get(self, request: Request) -> tuple[list[RawAnswer], bytes | None]: ...
     def count_key_space(self, model: str, id: str, found: int, missed: int) -> None: ...
     def set_key_space(self, model: str, id: str) -> None: ...
     def close(self) -> None: ...

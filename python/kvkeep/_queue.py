@@ -15,7 +15,6 @@ from typing import Self
 from kvkeep import _native
 from kvkeep._arguments import ready
 from kvkeep._errors import ClosedError, Error
-from kvkeep._native import Kind
 from kvkeep._types import Buffer, Key, RawAnswer, Request, Status, leading_hits, statuses, to_origins, to_results
 
 _SIGNAL_PERIOD_S = 0.1
@@ -97,7 +96,7 @@ class Queue:
         timeout: float | None = None,
         recompute_rate: float | None = None,
     ) -> int:
-        return self._submit(Request(Kind.GET, keys, buffers, timeout, recompute_rate=recompute_rate))
+        return self._submit(Request("get", keys, buffers, timeout, recompute_rate=recompute_rate))
 
     def submit_load_prefix(
         self,
@@ -107,7 +106,7 @@ class Queue:
         timeout: float | None = None,
         recompute_rate: float | None = None,
     ) -> int:
-        return self._submit(Request(Kind.LOAD_PREFIX, keys, buffers, timeout, recompute_rate=recompute_rate))
+        return self._submit(Request("load_prefix", keys, buffers, timeout, recompute_rate=recompute_rate))
 
     def submit_put(
         self,
@@ -120,7 +119,7 @@ class Queue:
         pin: bool = False,
         keep: float | None = None,
     ) -> int:
-        return self._submit(Request(Kind.PUT, keys, buffers, timeout, copies, ttl, pin, keep=keep))
+        return self._submit(Request("put", keys, buffers, timeout, copies, ttl, pin, keep=keep))
 
     def submit_save_prefix(
         self,
@@ -137,24 +136,24 @@ class Queue:
     ) -> int:
         return self._submit(
             Request(
-                Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep, beside=beside
+                "save_prefix", keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep, beside=beside
             )
         )
 
     def submit_exists(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
-        return self._submit(Request(Kind.EXISTS, keys, (), timeout))
+        return self._submit(Request("exists", keys, (), timeout))
 
     def submit_match_prefix(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
-        return self._submit(Request(Kind.MATCH_PREFIX, keys, (), timeout))
+        return self._submit(Request("match_prefix", keys, (), timeout))
 
     def submit_origins(self, keys: Sequence[Key], *, prefix: bool = False, timeout: float | None = None) -> int:
-        return self._submit(Request(Kind.PREFIX_ORIGINS if prefix else Kind.ORIGINS, keys, (), timeout))
+        return self._submit(Request("prefix_origins" if prefix else "origins", keys, (), timeout))
 
     def submit_prefetch(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
-        return self._submit(Request(Kind.PREFETCH, keys, (), timeout))
+        return self._submit(Request("prefetch", keys, (), timeout))
 
     def submit_remove(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
-        return self._submit(Request(Kind.REMOVE, keys, (), timeout))
+        return self._submit(Request("remove", keys, (), timeout))
 
     def fileno(self) -> int:
         """A descriptor that is readable exactly while completions wait. Only `poll` should read it."""

@@ -7,9 +7,9 @@ from collections.abc import Iterable, Sequence
 from contextvars import ContextVar
 from functools import lru_cache
 from itertools import groupby, takewhile
-from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol, TypeAlias
 
-from kvkeep._native import Kind, Span
+from kvkeep._native import Location, Prefix, Span
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer as SupportsBuffer
@@ -83,8 +83,12 @@ class Result(NamedTuple):
     cause: str | None = None
 
 
+Kind: TypeAlias = Literal[
+    "get", "load_prefix", "put", "save_prefix", "exists", "exists_locally", "match_prefix", "origins", "prefix_origins", "prefetch", "remove", "locate", "read_into", "locate_prefix", "read_prefix", "sizes"]
+
+
 class Request(NamedTuple):
-    """One call, as the native module takes it."""
+    """One call. The native module reads its fields by name, into a `kvkeep::Operation`."""
 
     kind: Kind
     keys: Iterable[Key]
@@ -98,6 +102,10 @@ class Request(NamedTuple):
     skipped: int = 0
     keep: float | None = None
     beside: Iterable[Key] = ()
+    size: int = 0
+    location: Location | None = None
+    prefix: Prefix | None = None
+    first: int = 0
 
 
 RawAnswer: TypeAlias = tuple[int, int, str | None, int]

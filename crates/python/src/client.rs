@@ -1,15 +1,15 @@
 //! Blocking calls. They release the GIL, and a signal's exception cancels them.
 #![allow(unsafe_code)]
 
-use std::{path::PathBuf, time::Instant};
+use std::{num::NonZeroU64, path::PathBuf, time::Instant};
 
-use kvkeep::{Address, Config, Disk, LocalCache, Operation, Sink};
+use kvkeep::{Address, Config, Disk, Kind, LocalCache, Operation, Sink};
 use pyo3::{prelude::*, types::PyBytes};
 
 use crate::{
-    buffers::{Access, Held, unfilled_bytes},
-    errors::{ArgumentError, ConfigError, raised},
-    request::{self, RawAnswer, Request, against, raw, within},
+    buffers::{Held, unfilled_bytes},
+    errors::{ConfigError, raised},
+    request::{self, RawAnswer, Request, raw},
 };
 
 #[pyclass(frozen, module = "kvkeep._native")]
@@ -17,7 +17,7 @@ pub struct Client(pub kvkeep::Client);
 
 #[pyclass(frozen, eq, module = "kvkeep")]
 #[derive(PartialEq)]
-pub struct Location(kvkeep::Location);
+pub struct Location(pub kvkeep::Location);
 
 #[pymethods]
 impl Location {
@@ -47,7 +47,7 @@ impl Location {
 }
 
 #[pyclass(frozen, module = "kvkeep")]
-pub struct Prefix(kvkeep::Prefix);
+pub struct Prefix(pub kvkeep::Prefix);
 
 #[pymethods]
 impl Prefix {
@@ -124,8 +124,8 @@ impl Client {
         let masters = masters.join(",").parse::<kvkeep::MasterList>();
         let masters = masters.map_err(|error| ConfigError::new_err(error.to_string()))?;
         let mut config = Config {
-            timeout: request::seconds("timeout", timeout)?,
-            recompute_rate: request::recompute_rate(recompute_rate)?,
+            timeout: kvkeep::seconds("timeout", timeout).map_err(raised)?,
+            recompute_rate: request::recompute_rate(recompute_rate)?.and_then(NonZeroU64::new),
             credentials,
             rack,
             encrypt,
@@ -145,75 +145,33 @@ impl Client {
         py.detach(|| kvkeep::Client::new(config)).map(Self).map_err(raised)
     }
 
-    fn run<'py>(&self, py: Python<'py>, request: Request<'_>) -> PyResult<Answers<'py>> {
+    /// The answers, and what a `locate` or a `locate_prefix` found.
+    fn run<'py>(
+        &self,
+        py: Python<'py>,
+        request: Request<'_>,
+    ) -> PyResult<(Answers<'py>, Option<Location>, Option<Prefix>)> {
         let mut held = Held::default();
         // SAFETY: the operation has ended before `held` is dropped.
-        let (client, operation) = unsafe { request.prepare(&self.0, &mut held) }?;
-        Ok(run(py, &client, operation, held)?.answers)
+        let operation = unsafe { request.prepare(&self.0, &mut held) }?;
+        let finds_prefix = operation.kind() == Kind::LocatePrefix;
+        let Ended { answers, location, prefix, .. } = run(py, &self.0, operation, held)?;
+        Ok((answers, location.map(Location), finds_prefix.then_some(Prefix(prefix))))
     }
 
-    fn locate<'py>(&self, key: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<(Answers<'py>, Option<Location>)> {
-        let client = within(&self.0, timeout, Instant::now())?;
-        let ended = run(key.py(), &client, Operation::locate(request::key(key)?), Held::default())?;
-        Ok((ended.answers, ended.location.map(Location)))
-    }
-
-    fn read_into<'py>(
-        &self,
-        location: &Location,
-        buffer: &Bound<'py, PyAny>,
-        timeout: Option<f64>,
-        recompute_rate: &Bound<'py, PyAny>,
-    ) -> PyResult<Answers<'py>> {
-        let client = against(&self.0, recompute_rate)?;
-        let (mut held, began) = (Held::default(), Instant::now());
-        // SAFETY: `held` keeps the memory valid until the operation has ended.
-        let sink = unsafe { Sink::from_raw(held.slices(buffer, Access::Write)?) };
-        Ok(run(buffer.py(), &within(&client, timeout, began)?, Operation::read_into(&location.0, sink), held)?.answers)
-    }
-
-    fn locate_prefix<'py>(
-        &self,
-        keys: &Bound<'py, PyAny>,
-        timeout: Option<f64>,
-        recompute_rate: &Bound<'py, PyAny>,
-        size: i64,
-    ) -> PyResult<(Answers<'py>, Prefix)> {
-        let size =
-            size.try_into().map_err(|_| ArgumentError::new_err(format!("size must not be negative, and is {size}")))?;
-        let client = against(&self.0, recompute_rate)?;
-        let began = Instant::now();
-        let operation = Operation::locate_prefix_expecting(size, &request::keys(keys)?);
-        let ended = run(keys.py(), &within(&client, timeout, began)?, operation, Held::default())?;
-        Ok((ended.answers, Prefix(ended.prefix)))
-    }
-
-    fn read_prefix<'py>(&self, prefix: &Prefix, first: i64, buffers: &Bound<'py, PyAny>) -> PyResult<Answers<'py>> {
-        let negative = |_| ArgumentError::new_err(format!("first must not be negative, and is {first}"));
-        let first = first.try_into().map_err(negative)?;
+    /// Runs a `locate`, and reads what it found into a new `bytes` in the rest of its time.
+    fn get<'py>(&self, py: Python<'py>, request: Request<'_>) -> PyResult<(Answers<'py>, Option<Bound<'py, PyBytes>>)> {
         let mut held = Held::default();
-        let mut sinks = Vec::new();
-        for buffer in buffers.try_iter()? {
-            // SAFETY: `held` keeps the memory valid until the operation has ended.
-            sinks.push(unsafe { Sink::from_raw(held.slices(&buffer?, Access::Write)?) });
-        }
-        Ok(run(buffers.py(), &self.0, Operation::read_prefix(&prefix.0, first, sinks), held)?.answers)
-    }
-
-    fn get<'py>(
-        &self,
-        key: &Bound<'py, PyAny>,
-        timeout: Option<f64>,
-        recompute_rate: &Bound<'py, PyAny>,
-    ) -> PyResult<(Answers<'py>, Option<Bound<'py, PyBytes>>)> {
-        let client = against(&self.0, recompute_rate)?;
-        let (py, began) = (key.py(), Instant::now());
-        let found = run(py, &within(&client, timeout, began)?, Operation::locate(request::key(key)?), Held::default())?;
+        // SAFETY: the operation has ended before `held` is dropped.
+        let locate = unsafe { request.prepare(&self.0, &mut held) }?;
+        let (began, timeout, recompute_rate) = (Instant::now(), locate.timeout, locate.recompute_rate);
+        let found = run(py, &self.0, locate, held)?;
         let Some(location) = found.location else { return Ok((found.answers, None)) };
         let (body, memory) = unfilled_bytes(py, location.size as usize)?;
         // SAFETY: no one else has `body` yet. It outlives the operation, and is returned only if that filled it.
-        let sink = unsafe { Sink::from_raw([(memory, location.size as usize)]) };
-        let read = run(py, &within(&client, timeout, began)?, Operation::finish_get(&location, sink), Held::default())?;
+        let mut read = Operation::finish_get(&location, unsafe { Sink::from_raw([(memory, location.size as usize)]) });
+        (read.timeout, read.recompute_rate) = (timeout.map(|it| it.saturating_sub(began.elapsed())), recompute_rate);
+        let read = run(py, &self.0, read, Held::default())?;
         Ok((read.answers, read.is_hit.then_some(body)))
     }
 

@@ -20,7 +20,8 @@ pub fn raised(error: Error) -> PyErr {
     let message = error.to_string();
     match error {
         Error::Key(_) => InvalidKeyError::new_err(message),
-        Error::Call(
+        Error::Argument(_)
+        | Error::Call(
             CallError::Counts { .. }
             | CallError::Copies
             | CallError::Skipped

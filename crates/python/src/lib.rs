@@ -18,7 +18,6 @@ mod _native {
         buffers::{Span, copy_of, size_of},
         client::{Client, Location, Prefix},
         queue::{Call, Queue},
-        request::Kind,
     };
 
     #[pymodule_export]

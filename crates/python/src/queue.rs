@@ -24,7 +24,7 @@ use crate::{
     buffers::Held,
     client::Client,
     errors::raised,
-    request::{self, RawAnswer, Request, raw},
+    request::{RawAnswer, Request, raw},
 };
 
 type Ending = (PyResult<Vec<Answer>>, Vec<Origin>);
@@ -116,7 +116,7 @@ impl Queue {
     fn submit(&self, py: Python<'_>, id: u64, request: Request<'_>) -> PyResult<()> {
         let mut held = Held::default();
         // SAFETY: `held` goes into the table, which it leaves only after the operation has completed or been cancelled.
-        let (client, operation) = unsafe { request.prepare(&self.client, &mut held) }?;
+        let (client, operation) = (&self.client, unsafe { request.prepare(&self.client, &mut held) }?);
         let ending = Arc::new(OnceLock::new());
         let (slot, ended) = (ending.clone(), self.ended.clone());
         let on_done = move |completion: kvkeep::Completion| {
@@ -136,7 +136,7 @@ impl Queue {
     /// Waits up to `timeout` for a call to end, and takes none.
     fn wait(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
         drop(self.calls(py)?);
-        let timeout = request::seconds("timeout", timeout)?;
+        let timeout = kvkeep::seconds("timeout", timeout).map_err(raised)?;
         if !timeout.is_zero() {
             py.detach(|| self.ended.wait(timeout));
         }

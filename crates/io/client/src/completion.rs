@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use kvkeep_client_core::{Answer, CallError, Location, Origin, Outcome, Recompute, Status};
 
-use crate::{Error, Ticket};
+use crate::{Error, Kind, Ticket};
 
 /// The end of an operation. Its buffers are the caller's again.
 #[derive(Debug)]
@@ -52,23 +52,11 @@ impl Prefix {
     }
 }
 
-/// What the caller wants to know of the objects that a call identifies.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Question {
-    /// The call identifies none.
-    Answers,
-    IsLocal,
-    Origins,
-    Prefix(Times),
-    /// Which leading objects are now in the local cache.
-    Prefetched,
-}
-
 impl Completion {
     /// `origins` says of each answer where its bytes came from, or whether the local cache holds its object.
     pub(crate) fn new(
         ticket: Ticket,
-        question: Question,
+        (kind, times): (Kind, Times),
         result: Result<Outcome, CallError>,
         mut origins: Vec<Origin>,
         buffers: Vec<Vec<u8>>,
@@ -80,8 +68,8 @@ impl Completion {
             Outcome::Answers(answers) => answers,
             Outcome::Located(found) => vec![Answer::hit(location.insert(found).size)],
             Outcome::Identified(objects) => {
-                let answers = judge(question, &objects, is_local);
-                if let Question::Prefix(times) = question {
+                let answers = judge(kind, &objects, is_local);
+                if kind == Kind::LocatePrefix {
                     prefix =
                         Prefix { locations: objects.into_iter().map_while(Result::ok).collect(), times: Some(times) };
                 }
@@ -98,11 +86,11 @@ impl Completion {
     }
 }
 
-fn judge(question: Question, objects: &[Result<Location, Answer>], is_local: impl Fn(usize) -> bool) -> Vec<Answer> {
+fn judge(kind: Kind, objects: &[Result<Location, Answer>], is_local: impl Fn(usize) -> bool) -> Vec<Answer> {
     let first_gap = (0..objects.len()).find(|index| !is_local(*index)).unwrap_or(objects.len());
     let answer = |(index, object): (usize, &Result<Location, Answer>)| match object {
-        Ok(_) if question == Question::IsLocal && !is_local(index) => Status::Miss.into(),
-        Ok(_) if question == Question::Prefetched && index >= first_gap => Status::Miss.into(),
+        Ok(_) if kind == Kind::ExistsLocally && !is_local(index) => Status::Miss.into(),
+        Ok(_) if kind == Kind::Prefetch && index >= first_gap => Status::Miss.into(),
         Ok(location) => Answer::hit(location.size),
         Err(answer) => *answer,
     };

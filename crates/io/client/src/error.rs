@@ -9,6 +9,8 @@ use kvkeep_protocol::limits::MAX_KEY_BYTES;
 pub enum Error {
     #[error("a key must be 1 to {MAX_KEY_BYTES} bytes, and this one is {0}")]
     Key(usize),
+    #[error("{0}")]
+    Argument(String),
     #[error(transparent)]
     Call(#[from] CallError),
     #[error("{0}")]

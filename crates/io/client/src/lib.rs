@@ -43,15 +43,15 @@ mod config;
 mod driver;
 mod error;
 mod gate;
+mod kind;
 mod local_cache;
 mod operation;
 mod planning;
 mod queue;
 mod random;
 mod server;
-mod session;
-mod sessions;
 mod transfer;
+mod transport;
 mod uncached;
 
 pub use buffer::{Sink, Source};
@@ -59,10 +59,11 @@ pub use client::Client;
 pub use completion::{Completion, Prefix};
 pub use config::{Config, Disk, LocalCache};
 pub use error::Error;
+pub use kind::Kind;
 pub use kvkeep_client_core::{Answer, CallError, Cause, Location, Origin, PutOptions, Settings, Status};
 pub use kvkeep_protocol::{
     Address, ClusterId, ClusterName, KeyDigest, MasterList, NamespaceId, ObjectId, limits,
     objects::{CopyAt, NotKept},
 };
-pub use operation::{Operation, Ticket};
+pub use operation::{Operation, Ticket, recompute_rate, seconds};
 pub use queue::{Mailbox, Queue};

@@ -1,4 +1,5 @@
-//! A call as a value, so that it can be run at once or submitted.
+//! A call as a value, so that it can be run at once or submitted. It is the one request type: the client's methods and the
+//! bindings of other languages all fill in an [`Operation`], and [`Operation::prepare`] makes every check.
 
 use std::{
     marker::PhantomData,
@@ -8,189 +9,263 @@ use std::{
 };
 
 use kvkeep_client_core::{
-    Call, CallId, Location, PutOptions, Recompute,
+    Call, CallError, CallId, Location, PutOptions, Recompute,
     encryption::{EncryptedKeys, Secret},
 };
 use kvkeep_protocol::{KeyDigest, TenantId, limits::MAX_KEY_BYTES, objects::Lead};
 
-use crate::{
-    Error, Prefix, Sink, Source,
-    buffer::Buffer,
-    completion::{Question, Times},
-};
+use crate::{Error, Kind, Prefix, Sink, Source, buffer::Buffer, completion::Times};
+
+/// As good as no limit, and far from overflowing a clock.
+const LONGEST_TIME: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+const NO_KEYS: &[&[u8]] = &[];
 
 /// One call and its buffers. Each constructor means what the [`Client`](crate::Client) method of its name does.
+/// A field that is `None` takes the client's setting, and a kind ignores the fields that are not for it.
 pub struct Operation<'a> {
+    /// Private, since it decides whether the buffers are written to.
     kind: Kind,
-    /// One after another, and where each lies.
-    key_bytes: Vec<u8>,
-    keys: Vec<Range<usize>>,
+    keys: Keys,
     buffers: Vec<Buffer>,
+    pub timeout: Option<Duration>,
+    /// For a load: [`Config::recompute_rate`](crate::Config::recompute_rate). Zero says that the caller can't recompute.
+    pub recompute_rate: Option<u64>,
+    /// For a put.
+    pub options: Option<PutOptions>,
+    /// For a put: see [`Client::with_keep`](crate::Client::with_keep).
+    pub keep: Option<Duration>,
+    /// For `origins`: how many clients would load each key. A miss counts that many times in the hit rate.
+    pub readers: u16,
+    /// For `save_prefix`: so many leading keys are left out. At least the key before the first body must be there.
+    pub skipped: usize,
+    /// For `locate_prefix`: about how many bytes will be read. With a recompute rate, the lookup may take until those are due.
+    pub expected_bytes: u64,
     /// A key, and then its parent if it has one.
-    beside: Vec<Vec<u8>>,
+    beside: Keys,
+    /// What an earlier call found, for this one to read.
+    locations: Vec<Location>,
+    /// Of the load that this call continues.
+    continues: Option<Times>,
     borrow: PhantomData<&'a mut [u8]>,
 }
 
-enum Kind {
-    Exists { prefix: bool },
-    ExistsLocally,
-    Origins { prefix: bool, readers: u16 },
-    Locate,
-    Sizes,
-    LocatePrefix { expected_bytes: u64 },
-    ReadPrefix { locations: Vec<Location>, times: Option<Times> },
-    Prefetch,
-    Get { prefix: bool },
-    Read { location: Location, ends_a_get: bool },
-    Put { prefix: bool, skipped: usize },
-    Remove,
+/// Keys in one allocation.
+#[derive(Default)]
+struct Keys {
+    bytes: Vec<u8>,
+    ranges: Vec<Range<usize>>,
+}
+
+impl Keys {
+    fn of<'k>(keys: impl ExactSizeIterator<Item = &'k (impl AsRef<[u8]> + 'k)> + Clone) -> Self {
+        let mut bytes = Vec::with_capacity(keys.clone().map(|key| key.as_ref().len()).sum());
+        let ranges = Vec::from_iter(keys.map(|key| {
+            let start = bytes.len();
+            bytes.extend_from_slice(key.as_ref());
+            start..bytes.len()
+        }));
+        Self { bytes, ranges }
+    }
+
+    fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.ranges.iter().map(|key| &self.bytes[key.clone()])
+    }
+}
+
+/// What a client's handle gives the operations that leave it open.
+#[derive(Clone, Copy)]
+pub(crate) struct Defaults {
+    pub timeout: Duration,
+    pub recompute_rate: Option<NonZeroU64>,
+    pub options: PutOptions,
+    pub keep: Option<Duration>,
 }
 
 /// An operation as the driver takes it.
 pub(crate) struct Prepared {
+    pub kind: Kind,
+    pub times: Times,
     pub call: Call,
     pub buffers: Vec<Buffer>,
     /// If its objects are encrypted, one for each of the call's keys or locations.
     pub secrets: Option<Vec<Secret>>,
 }
 
-fn sinks<'a>(buffers: impl IntoIterator<Item: Into<Sink<'a>>>) -> Vec<Buffer> {
-    buffers.into_iter().map(|buffer| buffer.into().0).collect()
-}
-
-fn sources<'a>(bodies: impl IntoIterator<Item: Into<Source<'a>>>) -> Vec<Buffer> {
-    bodies.into_iter().map(|body| body.into().0).collect()
-}
-
 impl<'a> Operation<'a> {
-    fn new(kind: Kind, keys: &[impl AsRef<[u8]>], buffers: Vec<Buffer>) -> Self {
-        let mut key_bytes = Vec::with_capacity(keys.iter().map(|key| key.as_ref().len()).sum());
-        let keys = Vec::from_iter(keys.iter().map(|key| {
-            let start = key_bytes.len();
-            key_bytes.extend_from_slice(key.as_ref());
-            start..key_bytes.len()
-        }));
-        Self { kind, key_bytes, keys, buffers, beside: Vec::new(), borrow: PhantomData }
+    /// For bindings: a call with no buffers yet.
+    pub fn new(kind: Kind, keys: &[impl AsRef<[u8]>]) -> Self {
+        Self {
+            kind,
+            keys: Keys::of(keys.iter()),
+            buffers: Vec::new(),
+            timeout: None,
+            recompute_rate: None,
+            options: None,
+            keep: None,
+            readers: 1,
+            skipped: 0,
+            expected_bytes: 0,
+            beside: Keys::default(),
+            locations: Vec::new(),
+            continues: None,
+            borrow: PhantomData,
+        }
+    }
+
+    pub fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    /// For bindings: adds a buffer that is the concatenation of these addresses and lengths.
+    ///
+    /// # Safety
+    /// As for [`Sink::from_raw`] if the kind [fills its buffers](Kind::fills_buffers), and otherwise [`Source::from_raw`].
+    #[allow(unsafe_code)]
+    pub unsafe fn add_buffer(&mut self, slices: impl IntoIterator<Item = (*mut u8, usize)>) {
+        // SAFETY: the caller's promise. Only a kind that fills its buffers writes to them.
+        self.buffers.push(unsafe { Sink::from_raw(slices) }.0);
+    }
+
+    fn with_sinks(self, buffers: impl IntoIterator<Item: Into<Sink<'a>>>) -> Self {
+        Self { buffers: buffers.into_iter().map(|buffer| buffer.into().0).collect(), ..self }
+    }
+
+    fn with_sources(self, bodies: impl IntoIterator<Item: Into<Source<'a>>>) -> Self {
+        Self { buffers: bodies.into_iter().map(|body| body.into().0).collect(), ..self }
     }
 
     pub fn exists(keys: &[impl AsRef<[u8]>]) -> Self {
-        Self::new(Kind::Exists { prefix: false }, keys, Vec::new())
+        Self::new(Kind::Exists, keys)
     }
 
     pub fn exists_locally(keys: &[impl AsRef<[u8]>]) -> Self {
-        Self::new(Kind::ExistsLocally, keys, Vec::new())
+        Self::new(Kind::ExistsLocally, keys)
     }
 
     pub fn match_prefix(keys: &[impl AsRef<[u8]>]) -> Self {
-        Self::new(Kind::Exists { prefix: true }, keys, Vec::new())
+        Self::new(Kind::MatchPrefix, keys)
     }
 
     pub fn locate(key: impl AsRef<[u8]>) -> Self {
-        Self::new(Kind::Locate, &[key], Vec::new())
+        Self::new(Kind::Locate, &[key])
     }
 
     pub fn origins(keys: &[impl AsRef<[u8]>], prefix: bool) -> Self {
-        Self::origins_for(1, keys, prefix)
+        Self::new(if prefix { Kind::PrefixOrigins } else { Kind::Origins }, keys)
     }
 
-    /// As `origins`, for keys that `readers` clients would each load. A miss counts that many times in the hit rate.
+    /// As `origins`, with [`Self::readers`].
     pub fn origins_for(readers: u16, keys: &[impl AsRef<[u8]>], prefix: bool) -> Self {
-        Self::new(Kind::Origins { prefix, readers }, keys, Vec::new())
+        Self { readers, ..Self::origins(keys, prefix) }
     }
 
     pub fn locate_prefix(keys: &[impl AsRef<[u8]>]) -> Self {
-        Self::locate_prefix_expecting(0, keys)
+        Self::new(Kind::LocatePrefix, keys)
     }
 
-    /// As `locate_prefix`, for a load of about so many bytes. With a recompute rate, it may take until those are due.
+    /// As `locate_prefix`, with [`Self::expected_bytes`].
     pub fn locate_prefix_expecting(expected_bytes: u64, keys: &[impl AsRef<[u8]>]) -> Self {
-        Self::new(Kind::LocatePrefix { expected_bytes }, keys, Vec::new())
-    }
-
-    /// As `exists`, for a binding's get that needs buffers of those sizes. It ends when the get would.
-    #[doc(hidden)]
-    pub fn sizes(keys: &[impl AsRef<[u8]>]) -> Self {
-        Self::new(Kind::Sizes, keys, Vec::new())
+        Self { expected_bytes, ..Self::locate_prefix(keys) }
     }
 
     pub fn read_prefix(prefix: &Prefix, first: usize, buffers: impl IntoIterator<Item: Into<Sink<'a>>>) -> Self {
-        let buffers = sinks(buffers);
+        Self::new(Kind::ReadPrefix, NO_KEYS).with_sinks(buffers).of_prefix(prefix, first)
+    }
+
+    /// Gives a `ReadPrefix` that has its buffers the blocks from `first` on.
+    pub fn of_prefix(self, prefix: &Prefix, first: usize) -> Self {
         let (before, rest) = prefix.locations.split_at(first.min(prefix.len()));
-        let (locations, after) = rest.split_at(buffers.len().min(rest.len()));
+        let (locations, after) = rest.split_at(self.buffers.len().min(rest.len()));
         let [bytes_before, bytes_after] = [before, after].map(|part| part.iter().map(|block| block.size).sum());
         let place = |recompute| Recompute { bytes_before, bytes_after, ..recompute };
-        let times = prefix.times.map(|times| Times { recompute: times.recompute.map(place), ..times });
-        Self::new(Kind::ReadPrefix { locations: locations.to_vec(), times }, &[] as &[&[u8]], buffers)
+        let continues = prefix.times.map(|times| Times { recompute: times.recompute.map(place), ..times });
+        Self { locations: locations.to_vec(), continues, ..self }
     }
 
     pub fn prefetch(keys: &[impl AsRef<[u8]>]) -> Self {
-        Self::new(Kind::Prefetch, keys, keys.iter().map(|_| Buffer::discarding()).collect())
+        Self::new(Kind::Prefetch, keys)
     }
 
     pub fn get_many_into(keys: &[impl AsRef<[u8]>], buffers: impl IntoIterator<Item: Into<Sink<'a>>>) -> Self {
-        Self::new(Kind::Get { prefix: false }, keys, sinks(buffers))
+        Self::new(Kind::Get, keys).with_sinks(buffers)
     }
 
     pub fn load_prefix(keys: &[impl AsRef<[u8]>], buffers: impl IntoIterator<Item: Into<Sink<'a>>>) -> Self {
-        Self::new(Kind::Get { prefix: true }, keys, sinks(buffers))
+        Self::new(Kind::LoadPrefix, keys).with_sinks(buffers)
     }
 
     pub fn read_into(location: &Location, buffer: impl Into<Sink<'a>>) -> Self {
-        Self::new(Kind::Read { location: location.clone(), ends_a_get: false }, &[] as &[&[u8]], sinks([buffer]))
+        Self::new(Kind::ReadInto, NO_KEYS).with_sinks([buffer]).at(location)
     }
 
-    /// The second half of a get that began with the `locate`, for this project's own bindings. It asks the node at once, and a key
-    /// that has been replaced since is no miss. Use `read_into` for a location that has been held.
     #[doc(hidden)]
     pub fn finish_get(location: &Location, buffer: impl Into<Sink<'a>>) -> Self {
-        Self::new(Kind::Read { location: location.clone(), ends_a_get: true }, &[] as &[&[u8]], sinks([buffer]))
+        Self::new(Kind::FinishGet, NO_KEYS).with_sinks([buffer]).at(location)
+    }
+
+    /// Gives a `ReadInto` its object.
+    pub fn at(self, location: &Location) -> Self {
+        Self { locations: vec![location.clone()], ..self }
     }
 
     pub fn put_many(keys: &[impl AsRef<[u8]>], bodies: impl IntoIterator<Item: Into<Source<'a>>>) -> Self {
-        Self::new(Kind::Put { prefix: false, skipped: 0 }, keys, sources(bodies))
+        Self::new(Kind::Put, keys).with_sources(bodies)
     }
 
     pub fn save_prefix(keys: &[impl AsRef<[u8]>], bodies: impl IntoIterator<Item: Into<Source<'a>>>) -> Self {
-        Self::save_prefix_skipping(0, keys, bodies)
+        Self::new(Kind::SavePrefix, keys).with_sources(bodies)
     }
 
-    /// As `save_prefix`, with so many leading keys left out. At least the key before the first body must be there.
+    /// As `save_prefix`, with [`Self::skipped`].
     pub fn save_prefix_skipping(
         skipped: usize,
         keys: &[impl AsRef<[u8]>],
         bodies: impl IntoIterator<Item: Into<Source<'a>>>,
     ) -> Self {
-        Self::new(Kind::Put { prefix: true, skipped }, keys, sources(bodies))
+        Self { skipped, ..Self::save_prefix(keys, bodies) }
     }
 
     /// Has a prefix saved in the rack of the last of these keys, which end another chain. That block need not be stored yet.
     pub fn beside(self, chain: &[impl AsRef<[u8]>]) -> Self {
-        Self { beside: chain.iter().rev().take(2).map(|key| key.as_ref().to_vec()).collect(), ..self }
+        Self { beside: Keys::of(chain.iter().rev().take(2)), ..self }
     }
 
     pub fn remove_many(keys: &[impl AsRef<[u8]>]) -> Self {
-        Self::new(Kind::Remove, keys, Vec::new())
+        Self::new(Kind::Remove, keys)
     }
 
-    /// Its own times if it starts now and the client's calls take `timeout`, or those of the load that it continues.
-    pub(crate) fn times(&self, timeout: Duration, recompute_rate: Option<NonZeroU64>) -> Times {
-        let began = Instant::now();
-        let bytes_after = match self.kind {
-            Kind::ReadPrefix { times: Some(times), .. } => return times,
-            Kind::LocatePrefix { expected_bytes } => expected_bytes,
-            _ => 0,
-        };
-        let recompute = recompute_rate.map(|rate| Recompute { bytes_after, ..Recompute::at(rate) });
-        Times { began, deadline: began + timeout, recompute }
+    /// Its own times if it starts now, or those of the load that it continues.
+    fn times(&self, defaults: &Defaults) -> Times {
+        self.continues.unwrap_or_else(|| {
+            let (began, timeout) = (Instant::now(), self.timeout.unwrap_or(defaults.timeout).min(LONGEST_TIME));
+            let bytes_after = if self.kind == Kind::LocatePrefix { self.expected_bytes } else { 0 };
+            let rate = self.recompute_rate.map_or(defaults.recompute_rate, NonZeroU64::new);
+            let recompute = rate.map(|rate| Recompute { bytes_after, ..Recompute::at(rate) });
+            Times { began, deadline: began + timeout, recompute }
+        })
     }
 
-    pub(crate) fn question(&self, times: Times) -> Question {
-        match self.kind {
-            Kind::ExistsLocally => Question::IsLocal,
-            Kind::Origins { .. } => Question::Origins,
-            Kind::LocatePrefix { .. } => Question::Prefix(times),
-            Kind::Prefetch => Question::Prefetched,
-            _ => Question::Answers,
+    /// Refuses what no [`Call`] could say. The machine checks the call itself.
+    fn check(&self, options: &PutOptions) -> Result<(), Error> {
+        let mut lengths = self.keys.iter().chain(self.beside.iter()).map(<[u8]>::len);
+        if let Some(length) = lengths.find(|length| !(1..=MAX_KEY_BYTES).contains(length)) {
+            return Err(Error::Key(length));
+        }
+        let (kind, keys, buffers) = (self.kind, self.keys.ranges.len(), self.buffers.len());
+        let refuse = |why: &str| Err(Error::Argument(why.into()));
+        match kind {
+            Kind::Locate if keys != 1 => refuse("locate takes one key"),
+            Kind::ReadInto | Kind::FinishGet if (self.locations.len(), buffers) != (1, 1) => {
+                refuse("read_into takes one location and one buffer")
+            }
+            _ if kind.stores_buffers() && options.ttl == Some(Duration::ZERO) => {
+                refuse("ttl must be more than zero, or None for no limit")
+            }
+            _ if buffers > 0 && !kind.fills_buffers() && !kind.stores_buffers() => {
+                Err(CallError::Counts { keys, buffers }.into())
+            }
+            _ => Ok(()),
         }
     }
 
@@ -198,26 +273,26 @@ impl<'a> Operation<'a> {
         mut self,
         tenant: TenantId,
         encrypted_keys: Option<EncryptedKeys>,
-        options: PutOptions,
-        keep: Option<Duration>,
+        defaults: &Defaults,
     ) -> Result<Prepared, Error> {
-        let mut lengths = self.keys.iter().map(Range::len).chain(self.beside.iter().map(Vec::len));
-        if let Some(length) = lengths.find(|length| !(1..=MAX_KEY_BYTES).contains(length)) {
-            return Err(Error::Key(length));
+        let (kind, times) = (self.kind, self.times(defaults));
+        let (options, keep) = (self.options.unwrap_or(defaults.options), self.keep.or(defaults.keep));
+        self.check(&options)?;
+        if kind == Kind::Prefetch {
+            self.buffers = self.keys.iter().map(|_| Buffer::discarding()).collect();
         }
         // A save needs only its own keys and their parent, unless it pins or keeps the whole chain.
-        let unused = match self.kind {
-            Kind::Put { prefix: true, .. } if !options.pin && keep.is_none() => {
-                self.keys.len().saturating_sub(self.buffers.len() + 1)
+        let unused = match kind {
+            Kind::SavePrefix if !options.pin && keep.is_none() => {
+                self.keys.ranges.len().saturating_sub(self.buffers.len() + 1)
             }
             _ => 0,
         };
-        let keys = self.keys[unused..].iter().map(|key| &self.key_bytes[key.clone()]);
-        // A location says itself whether its object is encrypted, whichever client reads it.
-        let (keys, secrets): (Vec<_>, Option<Vec<_>>) = match (&self.kind, encrypted_keys) {
-            (Kind::Read { location, .. }, _) => (Vec::new(), location.secret.clone().map(|secret| vec![secret])),
-            (Kind::ReadPrefix { locations, .. }, _) => {
-                (Vec::new(), locations.iter().map(|it| it.secret.clone()).collect())
+        let keys = self.keys.iter().skip(unused);
+        let (keys, secrets): (Vec<_>, Option<Vec<_>>) = match (kind, encrypted_keys) {
+            // A location says itself whether its object is encrypted, whichever client reads it.
+            (Kind::ReadInto | Kind::FinishGet | Kind::ReadPrefix, _) => {
+                (Vec::new(), self.locations.iter().map(|it| it.secret.clone()).collect())
             }
             (_, Some(encrypted)) => {
                 let (digests, secrets) = keys.map(|key| encrypted.derive(key)).unzip();
@@ -230,27 +305,55 @@ impl<'a> Operation<'a> {
             buffer.spans.encrypt_with(secret);
         }
         let sizes: Vec<_> = self.buffers.iter().map(|buffer| buffer.spans.len() as u64).collect();
-        let call = match self.kind {
-            Kind::Exists { prefix } => Call::Exists { keys, prefix },
+        let call = match kind {
+            Kind::Exists | Kind::MatchPrefix => Call::Exists { keys, prefix: kind == Kind::MatchPrefix },
             Kind::ExistsLocally => Call::Identify { keys, prefix: false, readers: 0 },
-            Kind::Origins { prefix, readers } => Call::Identify { keys, prefix, readers },
+            Kind::Origins | Kind::PrefixOrigins => {
+                Call::Identify { keys, prefix: kind == Kind::PrefixOrigins, readers: self.readers }
+            }
             Kind::Sizes => Call::Sizes { keys },
-            Kind::LocatePrefix { .. } => Call::LocatePrefix { keys },
-            Kind::ReadPrefix { locations, .. } => Call::ReadPrefix { locations, capacities: sizes },
+            Kind::LocatePrefix => Call::LocatePrefix { keys },
+            Kind::ReadPrefix => Call::ReadPrefix { locations: self.locations, capacities: sizes },
             Kind::Prefetch => Call::Prefetch { keys },
             Kind::Locate => Call::Locate { key: keys[0] },
-            Kind::Get { prefix } => Call::Get { keys, capacities: sizes, prefix },
-            Kind::Read { location, ends_a_get } => Call::Read { location, capacity: sizes[0], ends_a_get },
-            Kind::Put { prefix, skipped } => {
+            Kind::Get | Kind::LoadPrefix => Call::Get { keys, capacities: sizes, prefix: kind == Kind::LoadPrefix },
+            Kind::ReadInto | Kind::FinishGet => Call::Read {
+                location: self.locations.remove(0),
+                capacity: sizes[0],
+                ends_a_get: kind == Kind::FinishGet,
+            },
+            Kind::Put => Call::Put { keys, skipped: 0, beside: None, sizes, prefix: false, options, keep },
+            Kind::SavePrefix => {
                 let digest = |key| encrypted_keys.map_or_else(|| KeyDigest::of(tenant, key), |it| it.derive(key).0);
-                let mut lead = self.beside.iter().map(Vec::as_slice).map(digest);
+                let mut lead = self.beside.iter().map(digest);
                 let beside = lead.next().map(|key| Lead { key, parent: lead.next() });
-                Call::Put { keys, skipped: skipped.saturating_add(unused), beside, sizes, prefix, options, keep }
+                let skipped = self.skipped.saturating_add(unused);
+                Call::Put { keys, skipped, beside, sizes, prefix: true, options, keep }
             }
             Kind::Remove => Call::Remove { keys },
         };
         let call = if secrets.is_some() { call.encrypted()? } else { call };
-        Ok(Prepared { call, buffers: self.buffers, secrets })
+        Ok(Prepared { kind, times, call, buffers: self.buffers, secrets })
+    }
+}
+
+/// For bindings: the argument `name` as a time.
+pub fn seconds(name: &str, seconds: f64) -> Result<Duration, Error> {
+    if seconds >= 0.0 {
+        Ok(Duration::from_secs_f64(seconds.min(LONGEST_TIME.as_secs_f64())))
+    } else {
+        Err(Error::Argument(format!("{name} must be a number of seconds that is not negative, not {seconds}")))
+    }
+}
+
+/// For bindings: a number of bytes a second as an [`Operation::recompute_rate`].
+pub fn recompute_rate(rate: f64) -> Result<u64, Error> {
+    if rate >= 0.0 {
+        Ok(rate.ceil() as u64)
+    } else {
+        Err(Error::Argument(format!(
+            "recompute_rate must be a number of bytes a second that is not negative, not {rate}"
+        )))
     }
 }
 
@@ -261,5 +364,27 @@ pub struct Ticket(pub u64);
 impl From<CallId> for Ticket {
     fn from(call: CallId) -> Self {
         Self(call.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(operation: Operation<'_>) -> String {
+        let defaults =
+            Defaults { timeout: LONGEST_TIME, recompute_rate: None, options: PutOptions::default(), keep: None };
+        operation.prepare(TenantId::of("acme"), None, &defaults).err().expect("it was accepted").to_string()
+    }
+
+    #[test]
+    fn an_operation_that_a_binding_filled_in_wrongly_is_refused() {
+        assert_eq!(refusal(Operation::new(Kind::Locate, NO_KEYS)), "locate takes one key");
+        let unplaced = Operation::new(Kind::ReadInto, NO_KEYS).with_sinks([vec![0]]);
+        assert_eq!(refusal(unplaced), "read_into takes one location and one buffer");
+        assert_eq!(refusal(Operation::exists(&["a"]).with_sinks([vec![0]])), "1 keys do not go with 1 buffers");
+        let mut put = Operation::put_many(&["a"], [b"body"]);
+        put.options = Some(PutOptions { ttl: Some(Duration::ZERO), ..PutOptions::default() });
+        assert!(refusal(put).starts_with("ttl must be more than zero"));
     }
 }

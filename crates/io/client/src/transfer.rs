@@ -1,16 +1,12 @@
 //! One read or write under way. Each chunk passes between the caller's buffer and a staging buffer that stays in the
 //! core's cache.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU32, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
 use kvkeep_client_core::{
     Failure,
     chunks::{Download, Encoding},
 };
-use kvkeep_node_server::Reading;
 use kvkeep_protocol::{
     Blocks, ExtentGeneration, Few,
     data::{ChunkHeader, Refusal, TransferId},
@@ -83,24 +79,6 @@ impl Transfer {
         let blocks = self.blocks();
         if let Some(Some(filler)) = self.fillers.get(blocks.shape().chunk(header.index).block) {
             filler.keep(blocks.first_chunk() + header.index, header.checksum, stored, self.generation);
-        }
-    }
-
-    /// Takes chunks from the client's own disk, while `next` names any. Several tasks may share one read.
-    pub async fn read_locally(&self, reading: &Arc<Reading>, next: &AtomicU32) -> Option<Result<(), Failure>> {
-        loop {
-            let index = Some(next.fetch_add(1, Relaxed)).filter(|index| *index < reading.chunks())?;
-            let outcome = match reading.chunk(index).await {
-                Ok(chunk) => {
-                    let (length, checksum) = (chunk.len() as u32, chunk.checksum());
-                    self.deliver(&ChunkHeader { transfer: self.id, index, length, checksum }, &chunk)
-                }
-                Err(refusal) => Some(Err(Failure::Refused(refusal))),
-            };
-            if outcome.is_some() {
-                return outcome;
-            }
-            tokio::task::yield_now().await;
         }
     }
 }

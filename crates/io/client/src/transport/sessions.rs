@@ -5,7 +5,8 @@ use std::{collections::HashMap, sync::Arc};
 use kvkeep_host::open_file_limit;
 use kvkeep_protocol::Address;
 
-use crate::{random, session::Session};
+use super::Session;
+use crate::random;
 
 pub(crate) struct Sessions {
     /// With how many lanes each has dialled beside its first.

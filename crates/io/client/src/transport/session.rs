@@ -25,6 +25,7 @@ use kvkeep_protocol::{
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
+use super::Transport;
 use crate::transfer::{Body, Transfer};
 
 /// What the driver must hear of at once.
@@ -117,18 +118,6 @@ impl Session {
         (self.state().bulk_bytes / BYTES_TO_EARN_A_LANE).try_into().unwrap_or(u8::MAX)
     }
 
-    /// The best that has come from the node since the last call.
-    pub fn take_sign(&self) -> Option<Sign> {
-        let signs = [(&*self.heard, Sign::Bytes), (&self.said_alive, Sign::Idle), (&self.has_moved, Sign::Progress)];
-        let mut best = None;
-        for (flag, sign) in signs {
-            if flag.swap(false, Relaxed) {
-                best = Some(sign);
-            }
-        }
-        best
-    }
-
     /// Pings on every lane, since each may take a path of its own. The first sends nothing until [`Self::flush`].
     pub fn ping(&self) {
         let mut state = self.state();
@@ -136,20 +125,6 @@ impl Session {
         state.to_ping = state.lanes.keys().copied().filter(|&lane| lane > 0).collect();
         state.unsent.push(ToNode::Ping);
         state.wake(1..=u8::MAX);
-    }
-
-    /// Nothing is sent until [`Self::flush`].
-    pub fn begin(&self, transfer: Arc<Transfer>, begin: Begin) {
-        let mut state = self.state();
-        if state.transfers.is_empty() {
-            // Nobody takes an idle session's signs, and they say nothing of this transfer.
-            self.take_sign();
-        }
-        if transfer.is_bulk() {
-            state.add_bulk(transfer.blocks().bytes(), matches!(transfer.body, Body::Write { .. }));
-        }
-        state.transfers.insert(transfer.id, transfer);
-        state.unsent.push(ToNode::Begin(begin));
     }
 
     /// Nothing is sent until [`Self::flush`].
@@ -164,18 +139,6 @@ impl Session {
             state.unsent.push(ToNode::Width(width));
             state.wake(0..=width);
         }
-    }
-
-    /// Tells the node, unless it was the node that ended the transfer. Nothing is sent until [`Self::flush`].
-    pub fn end(&self, id: TransferId) {
-        let mut state = self.state();
-        if Self::forget(&mut state, id) {
-            state.unsent.push(ToNode::End(id));
-        }
-    }
-
-    pub fn flush(&self) {
-        self.state().wake(0..=0);
     }
 
     fn forget(state: &mut State, id: TransferId) -> bool {
@@ -277,10 +240,48 @@ impl Session {
     }
 }
 
+impl Transport for Session {
+    fn begin(&self, transfer: Arc<Transfer>, begin: Begin) {
+        let mut state = self.state();
+        if state.transfers.is_empty() {
+            // Nobody takes an idle session's signs, and they say nothing of this transfer.
+            self.take_sign();
+        }
+        if transfer.is_bulk() {
+            state.add_bulk(transfer.blocks().bytes(), matches!(transfer.body, Body::Write { .. }));
+        }
+        state.transfers.insert(transfer.id, transfer);
+        state.unsent.push(ToNode::Begin(begin));
+    }
+
+    /// Tells the node, unless it was the node that ended the transfer.
+    fn end(&self, id: TransferId) {
+        let mut state = self.state();
+        if Self::forget(&mut state, id) {
+            state.unsent.push(ToNode::End(id));
+        }
+    }
+
+    fn flush(&self) {
+        self.state().wake(0..=0);
+    }
+
+    fn take_sign(&self) -> Option<(&Address, Sign)> {
+        let signs = [(&*self.heard, Sign::Bytes), (&self.said_alive, Sign::Idle), (&self.has_moved, Sign::Progress)];
+        let mut best = None;
+        for (flag, sign) in signs {
+            if flag.swap(false, Relaxed) {
+                best = Some((&self.node, sign));
+            }
+        }
+        best
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::sessions::Sessions;
+    use crate::transport::Sessions;
 
     #[test]
     fn a_new_session_dials_further_lanes_only_as_its_transfers_earn_them() {

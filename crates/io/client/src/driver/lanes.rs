@@ -1,0 +1,71 @@
+//! Dials a session's lanes, and tells the machine what comes of them.
+
+use std::sync::Arc;
+
+use kvkeep_client_core::Sign;
+use rustix::io::Errno;
+
+use super::{Driver, State};
+use crate::transport::{Event, Session};
+
+impl Driver {
+    pub(super) fn dial(self: &Arc<Self>, session: Arc<Session>, number: u8) {
+        let driver = self.clone();
+        self.threads.spawn(async move { session.closed.run_until_cancelled(driver.run_lane(&session, number)).await });
+    }
+
+    /// A session goes on without a further lane that fails to open. Any that breaks may have lost chunks, and ends it.
+    async fn run_lane(self: &Arc<Self>, session: &Session, number: u8) {
+        let node = &session.node;
+        let on_accepted = || {
+            if number == 0 {
+                self.on_session(session, |state| state.machine.accepted_by(node));
+            }
+        };
+        let was_open = match Box::pin(self.endpoint.connect_data_telling(node, self.tenant, on_accepted)).await {
+            Ok(lane) => {
+                self.on_session(session, |state| state.machine.heard(node, Sign::Bytes));
+                let on_event = |event| match event {
+                    Event::Ended(id, outcome) => self.transferred(id, outcome),
+                    Event::Queued(id, backlog) => {
+                        self.on_session(session, |state| state.machine.queued(self.now(), id, backlog))
+                    }
+                    Event::Referred(id, backlog, peers) => {
+                        self.on_session(session, |state| state.machine.referred(self.now(), id, backlog, peers))
+                    }
+                    Event::Ponged => self.on_session(session, |state| state.machine.heard(node, Sign::Pong)),
+                };
+                let Err(error) = session.run(lane, number, &on_event).await;
+                tracing::debug!(%node, %error, "a connection to a node ended");
+                true
+            }
+            Err(_) if number > 0 => return,
+            // The process is out of descriptors, which is no fault of the node's.
+            Err(kvkeep_net::Error::Io(error)) if Errno::from_io_error(&error) == Some(Errno::MFILE) => {
+                self.lock().sessions.close_idle();
+                true
+            }
+            Err(error) => {
+                tracing::debug!(%node, %error, "could not reach a node");
+                if let kvkeep_net::Error::Rejected(kvkeep_net::Rejection::Credential(_)) = error {
+                    self.on_session(session, |state| state.machine.shut_out_by(node));
+                }
+                false
+            }
+        };
+        self.on_session(session, |state| {
+            state.sessions.close(node);
+            state.note_progress(self.now());
+            state.machine.disconnected(self.now(), node, was_open);
+        });
+    }
+
+    /// Does nothing if the session has been closed, since another may have taken its place.
+    fn on_session(self: &Arc<Self>, session: &Session, event: impl FnOnce(&mut State)) {
+        let mut state = self.lock();
+        if !session.closed.is_cancelled() {
+            event(&mut state);
+            self.carry_out(state);
+        }
+    }
+}
