@@ -135,9 +135,7 @@ class Queue:
         beside: Sequence[Key] = (),
     ) -> int:
         return self._submit(
-            Request(
-                "save_prefix", keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep, beside=beside
-            )
+            Request("save_prefix", keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep, beside=beside)
         )
 
     def submit_exists(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:

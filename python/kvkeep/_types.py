@@ -84,7 +84,23 @@ class Result(NamedTuple):
 
 
 Kind: TypeAlias = Literal[
-    "get", "load_prefix", "put", "save_prefix", "exists", "exists_locally", "match_prefix", "origins", "prefix_origins", "prefetch", "remove", "locate", "read_into", "locate_prefix", "read_prefix", "sizes"]
+    "get",
+    "load_prefix",
+    "put",
+    "save_prefix",
+    "exists",
+    "exists_locally",
+    "match_prefix",
+    "origins",
+    "prefix_origins",
+    "prefetch",
+    "remove",
+    "locate",
+    "read_into",
+    "locate_prefix",
+    "read_prefix",
+    "sizes",
+]
 
 
 class Request(NamedTuple):
