@@ -27,11 +27,13 @@ class LocalCluster:
         nodes: int = 2,
         disk_size: int | str = "64MiB",
         racks: int = 0,
+        groups: int = 1,
     ) -> None:
         self._description = Path(folder, "cluster.json")
         self._command = [KVKEEP, "up", "--dir", str(folder), "--base-port", "0"]
         self._command += ["--masters", str(masters), "--nodes", str(nodes), "--disk-size", str(disk_size)]
         self._command += ["--racks", str(racks)] if racks else []
+        self._command += ["--groups", str(groups)] if groups > 1 else []
         self.start()
 
     def start(self) -> None:
@@ -49,7 +51,7 @@ class LocalCluster:
         described = json.loads(self._description.read_text())
         self.addresses: list[str] = described["masters"]
         self.cluster_file: str = described["cluster_file"]
-        #: Each one's role, address, pid, argv and data, by its address.
+        #: Each one's role, group, address, pid, argv and data, by its address.
         self.processes: dict[str, dict[str, Any]] = {entry["address"]: entry for entry in described["processes"]}
 
     def stop(self) -> None:
@@ -58,7 +60,7 @@ class LocalCluster:
 
     def ask(self, *command: str) -> subprocess.CompletedProcess[str]:
         """Runs a `kvkeep` command against this cluster."""
-        words = [KVKEEP, *command, "--masters", ",".join(self.addresses)]
+        words = [KVKEEP, *command, "--masters", self.cluster_file]
         return subprocess.run(words, capture_output=True, text=True, check=False)
 
     def status(self) -> dict[str, Any]:

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use kvkeep_cluster::{Cluster, Port, Spec};
-use kvkeep_protocol::ClusterName;
+use kvkeep_protocol::{ClusterName, MAX_GROUPS};
 use kvkeep_units::parse_size;
 use serde::{Deserialize, Serialize};
 
@@ -20,11 +20,14 @@ const VERSION: u64 = 1;
 const USUAL_BASE_PORT: u16 = 7100;
 const FIRST_NODE_OFFSET: usize = 10;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Args {
     /// Holds the cluster's data and logs. The same directory again resumes the same cluster
     #[arg(long)]
     pub dir: PathBuf,
+    /// How many groups, each with this many masters and nodes. A resumed cluster may grow [default: 1]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=MAX_GROUPS as i64))]
+    pub groups: Option<u16>,
     /// How many masters [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=9))]
     pub masters: Option<u16>,
@@ -37,7 +40,7 @@ pub struct Args {
     /// The size of each node's disk file. A resumed cluster's may grow [default: 1GiB]
     #[arg(long, value_parser = parse_size)]
     pub disk_size: Option<u64>,
-    /// Masters listen from this port on, and nodes from 10 above it. 0 picks free ports [default: 7100, if free]
+    /// Masters listen from this port on, and nodes from 10 above it. Each further group is 100 higher. 0 picks free ports [default: 7100, if free]
     #[arg(long)]
     pub base_port: Option<u16>,
 }
@@ -71,8 +74,38 @@ pub struct Growth {
     asked: Layout,
 }
 
-/// Claims the cluster's ports and records them, and starts nothing.
-pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
+/// Claims every group's ports and records them, and starts nothing. Each group after the first has a folder in the first's.
+pub fn resume_or_create(args: &Args) -> anyhow::Result<Vec<(Cluster, Growth)>> {
+    let dir_of = |group: usize| args.dir.join(format!("group-{group}"));
+    let made = (1..MAX_GROUPS).rfind(|&group| has_data(&dir_of(group))).map_or(1, |last| last + 1);
+    let wanted = args.groups.map_or(made, usize::from);
+    ensure!(wanted >= made, "cannot resume {}: it has {made} groups, and can only grow", args.dir.display());
+    ensure!(
+        made == 1 || has_data(&args.dir),
+        "{} has later groups' folders and nothing of the first: put that back, or delete them to start empty",
+        args.dir.display()
+    );
+    let mut groups = vec![plan_group(args, USUAL_BASE_PORT)?];
+    let first = groups[0].1.asked.clone();
+    let ports_each = (FIRST_NODE_OFFSET + first.nodes.len()).next_multiple_of(100);
+    for group in 1..wanted {
+        let mut own = Args { dir: dir_of(group), base_port: None, ..args.clone() };
+        let mut base_port = 0;
+        if !has_data(&own.dir) {
+            fs::create_dir_all(&own.dir).with_context(|| format!("cannot make {}", own.dir.display()))?;
+            (own.masters, own.nodes) = (Some(first.masters.len() as u16), Some(first.nodes.len() as u16));
+            (own.racks, own.disk_size) = (first.racks, Some(first.disk_size));
+            if first.base_port != 0 {
+                base_port = u16::try_from(usize::from(first.base_port) + group * ports_each).unwrap_or(0);
+            }
+        }
+        groups.push(plan_group(&own, base_port)?);
+    }
+    Ok(groups)
+}
+
+/// `usual_base_port` is used if it is free and the arguments give none.
+fn plan_group(args: &Args, usual_base_port: u16) -> anyhow::Result<(Cluster, Growth)> {
     let path = args.dir.join(FILE);
     let earlier = read(&path)?.filter(|_| has_data(&args.dir));
     // New masters would make a cluster that those disks refuse, in the place to which the old folders must return.
@@ -83,7 +116,7 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
     );
     let mut layout = match earlier.clone() {
         Some(layout) => layout.agreeing_with(args).with_context(|| format!("cannot resume {}", args.dir.display()))?,
-        None => Layout::new(args),
+        None => Layout::new(args, usual_base_port),
     };
     let (masters, nodes) = match layout.claim() {
         Err(_) if args.base_port.is_none() && !has_data(&args.dir) => {
@@ -174,12 +207,12 @@ fn read(path: &Path) -> anyhow::Result<Option<Layout>> {
 
 impl Layout {
     /// Port 0 stands for one not yet chosen.
-    fn new(args: &Args) -> Self {
+    fn new(args: &Args, usual_base_port: u16) -> Self {
         Self {
             version: VERSION,
             name: (!has_data(&args.dir)).then(|| ClusterName(rand::random()).to_string()),
             disk_size: args.disk_size.unwrap_or(1 << 30),
-            base_port: args.base_port.unwrap_or(USUAL_BASE_PORT),
+            base_port: args.base_port.unwrap_or(usual_base_port),
             masters: vec![0; args.masters.unwrap_or(3).into()],
             nodes: vec![0; args.nodes.unwrap_or(4).into()],
             witness: None,

@@ -6,7 +6,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io,
-    path::{Path, PathBuf},
+    path::Path,
     thread,
     time::{Duration, Instant},
 };
@@ -37,19 +37,24 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let _lock = lock(&args.dir)?;
     let description = args.dir.join("cluster.json");
     withdraw(&description)?;
-    let (mut cluster, mut growth) = layout::resume_or_create(&args)?;
-    let is_new = cluster.masters.iter().all(|master| !master.data.exists());
-    let made_here: Vec<_> = cluster.processes().map(|process| is_new && !process.data.exists()).collect();
-    let served = serve(&mut cluster, &mut growth, &description);
-    let withdrawn = withdraw(&description);
-    cluster.stop_all();
-    // Only a start can fail. A new cluster that never became ready holds nothing, and must not bind the next try.
-    if served.is_err() {
-        for (process, _) in cluster.processes().zip(made_here).filter(|(_, made_here)| *made_here) {
-            let _ = process.wipe();
+    let mut groups = layout::resume_or_create(&args)?;
+    let made_here = Vec::from_iter(groups.iter_mut().map(|(cluster, _)| {
+        let is_new = cluster.masters.iter().all(|master| !master.data.exists());
+        Vec::from_iter(cluster.processes().map(|process| is_new && !process.data.exists()))
+    }));
+    let served = serve(&mut groups, &description);
+    let mut ended = withdraw(&description);
+    for ((cluster, growth), own) in groups.iter_mut().zip(&made_here) {
+        cluster.stop_all();
+        // Only a start can fail. A new cluster or group that never became ready holds nothing, and must not bind the next try.
+        if served.is_err() && (made_here[0][0] || growth.is_unfinished()) {
+            for (process, _) in cluster.processes().zip(own).filter(|(_, made_here)| **made_here) {
+                let _ = process.wipe();
+            }
         }
+        ended = ended.and(growth.record(cluster));
     }
-    served.and(withdrawn).and(growth.record(&cluster))
+    served.and(ended)
 }
 
 fn lock(dir: &Path) -> anyhow::Result<File> {
@@ -75,38 +80,51 @@ fn withdraw(description: &Path) -> anyhow::Result<()> {
     }
 }
 
-fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyhow::Result<()> {
-    // Before any node makes a disk, so that a start which is cut short does not look as if the folders had been taken away.
-    for master in &cluster.masters {
-        fs::create_dir_all(&master.data).with_context(|| format!("cannot make {}", master.data.display()))?;
-    }
-    if !start(cluster, growth.is_unfinished())? {
-        return Ok(());
-    }
-    growth.finish();
-    let mut admin = cluster.admin()?;
+fn serve(groups: &mut [(Cluster, Growth)], description: &Path) -> anyhow::Result<()> {
+    let file = groups[0].0.dir().join(CLUSTER_FILE);
     // Says whether the roll call may still come to need an operator.
     let advise = |status: ClusterStatus| {
         let is_advice = |it: &&Problem| it.kind == "history_unconfirmed" && it.message.contains("`kvkeep ");
         let advice = status.problems.iter().find(is_advice);
         advice.inspect(|it| output::note(format_args!("{}", it.message))).is_none() && status.withholding
     };
-    let mut admin = admin.status(PATIENCE).is_ok_and(advise).then_some(admin);
-    growth.record(cluster)?;
-    output::replace_file(description, &describe(cluster)?)?;
+    let (mut running, mut unconfirmed) = (Vec::new(), Vec::new());
+    for (group, (cluster, growth)) in groups.iter_mut().enumerate() {
+        if group > 0 && cluster_file::read(&file)?.is_some_and(|it| it.line(group).is_retired) {
+            continue;
+        }
+        // Before any node makes a disk, so that a start which is cut short does not look as if the folders had been taken away.
+        for master in &cluster.masters {
+            fs::create_dir_all(&master.data).with_context(|| format!("cannot make {}", master.data.display()))?;
+        }
+        if !start(cluster, group, &file, growth.is_unfinished())? {
+            return Ok(());
+        }
+        growth.finish();
+        let mut admin = cluster.admin()?;
+        unconfirmed.extend(admin.status(PATIENCE).is_ok_and(advise).then_some(admin));
+        growth.record(cluster)?;
+        running.push((group, cluster));
+    }
+    output::replace_file(description, &describe(&running, &file)?)?;
+    let first = &running[0].1;
+    let (size, masters) = match running.len() {
+        1 => (format!("{} masters and {} nodes", first.masters.len(), first.nodes.len()), first.masters_flag()),
+        count => (
+            format!("{count} groups of {} masters and {} nodes", first.masters.len(), first.nodes.len()),
+            file.display().to_string(),
+        ),
+    };
     // Whoever started this may have stopped reading, and the cluster must stay up all the same.
     let _ = output::line(format_args!(
-        "kvkeep is up with {} masters and {} nodes, and logs to {}. Ctrl-C stops it.\nIts status page is http://{}/\n  export KVKEEP_MASTERS={}",
-        cluster.masters.len(),
-        cluster.nodes.len(),
-        cluster.dir().display(),
-        cluster.masters[0].address,
-        cluster.masters_flag(),
+        "kvkeep is up with {size}, and logs to {}. Ctrl-C stops it.\nIts status page is http://{}/\n  export KVKEEP_MASTERS={masters}",
+        first.dir().display(),
+        first.masters[0].address,
     ));
     while !interrupted() {
         thread::sleep(POLL);
-        admin.take_if(|admin| !admin.status(PATIENCE).is_ok_and(advise));
-        for process in cluster.processes() {
+        unconfirmed.retain_mut(|admin| admin.status(PATIENCE).is_ok_and(advise));
+        for process in running.iter_mut().flat_map(|(_, cluster)| cluster.processes()) {
             if let Some(status) = process.exit_status().filter(|_| !interrupted()) {
                 output::note(format_args!("{} ended ({status}); see {}", process.name, process.log.display()));
                 process.kill();
@@ -116,12 +134,13 @@ fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyh
     Ok(())
 }
 
-/// Starts every process, and waits until the cluster is ready. False if that is interrupted.
-fn start(cluster: &mut Cluster, is_unfinished: bool) -> anyhow::Result<bool> {
-    let file = cluster_file_of(cluster);
+/// Starts a group's processes, and waits until it is ready. False if that is interrupted.
+fn start(cluster: &mut Cluster, group: usize, file: &Path, is_unfinished: bool) -> anyhow::Result<bool> {
     for node in cluster.nodes.iter_mut().chain(&mut cluster.witnesses) {
-        let flag = node.argv.iter().position(|argument| argument == "--masters").expect("every node has masters");
-        node.argv[flag + 1] = file.clone().into();
+        node.set_masters(file);
+        if group > 0 && !node.argv.contains(&"--group".into()) {
+            node.argv.extend(["--group".into(), group.to_string().into()]);
+        }
     }
     cluster.masters.iter_mut().try_for_each(Process::start)?;
     let (mut admin, mut next_notice) = (cluster.admin()?, Instant::now() + PATIENCE);
@@ -137,7 +156,7 @@ fn start(cluster: &mut Cluster, is_unfinished: bool) -> anyhow::Result<bool> {
         let is_witnessed = line.is_some() && status.settled_seats >= seats;
         let Some(awaited) = awaited.or((!is_witnessed).then(|| "the witnesses".into())) else { break };
         if let (None, Some(id)) = (&line, status.cluster) {
-            line = Some(record_id(cluster, id, is_unfinished)?);
+            line = Some(record_id(cluster, group, file, id, is_unfinished)?);
             cluster.start_all()?;
         }
         // The masters were stopped before their first witnesses were seated, so no worker was given the id.
@@ -145,7 +164,7 @@ fn start(cluster: &mut Cluster, is_unfinished: bool) -> anyhow::Result<bool> {
             cluster.kill_all();
             cluster.processes().try_for_each(|process| process.wipe())?;
             (cluster.is_new, cluster.id) = (true, None);
-            return start(cluster, true);
+            return start(cluster, group, file, true);
         }
         if Instant::now() > next_notice {
             output::note(format_args!("waiting for {awaited}"));
@@ -158,41 +177,55 @@ fn start(cluster: &mut Cluster, is_unfinished: bool) -> anyhow::Result<bool> {
     }
     let line = MasterList { is_pending: false, ..line.expect("the loop has waited for it") };
     (cluster.spec.name, cluster.id) = (line.name, line.id);
-    output::replace_file(&file, format!("{line}\n").as_bytes()).map(|()| true)
+    let groups = cluster_file::read(file)?.unwrap_or_default().with_line(group, line)?;
+    output::replace_file(file, groups.to_text().as_bytes()).map(|()| true)
 }
 
-/// Writes the cluster file, unless it has a finished line for another cluster.
-fn record_id(cluster: &Cluster, id: ClusterId, is_pending: bool) -> anyhow::Result<MasterList> {
-    let file = cluster_file_of(cluster);
-    // In a new cluster's directory it can only be left from a cluster whose data has been deleted.
-    if let Some(known) = cluster_file::read(&file)?.and_then(|it| it.first().id).filter(|_| !is_pending) {
+/// Writes the group's line, unless that is finished and names another cluster.
+fn record_id(
+    cluster: &Cluster,
+    group: usize,
+    file: &Path,
+    id: ClusterId,
+    is_pending: bool,
+) -> anyhow::Result<MasterList> {
+    // In a new cluster's directory the file can only be left from a cluster whose data has been deleted.
+    let groups = cluster_file::read(file)?.filter(|_| group > 0 || !is_pending).unwrap_or_default();
+    let earlier = groups.line(group);
+    if let Some(known) = earlier.id.filter(|_| !(is_pending && earlier.is_pending)) {
         let is_meant = id == known || id.succeeds(known);
         ensure!(is_meant, "{} names cluster {known}, and the masters' folders are of cluster {id}", file.display());
     }
     let line = MasterList { is_pending, ..MasterList::of(id, cluster.addresses()) };
-    output::replace_file(&file, format!("{line}\n").as_bytes()).map(|()| line)
+    output::replace_file(file, groups.with_line(group, line.clone())?.to_text().as_bytes()).map(|()| line)
 }
 
-fn cluster_file_of(cluster: &Cluster) -> PathBuf {
-    cluster.dir().join(CLUSTER_FILE)
-}
-
-fn describe(cluster: &Cluster) -> anyhow::Result<Vec<u8>> {
-    let entry = |role, process: &Process| {
-        let argv: Vec<_> = process.argv.iter().map(|argument| argument.to_string_lossy()).collect();
-        let (data, log) = (process.data.to_string_lossy(), process.log.to_string_lossy());
-        json!({"role": role, "address": process.address, "pid": process.pid(), "data": data, "argv": argv, "log": log})
-    };
-    let masters = cluster.masters.iter().map(|process| entry("master", process));
-    let processes: Vec<_> = masters.chain(cluster.nodes.iter().map(|process| entry("node", process))).collect();
-    let witnesses = Vec::from_iter(cluster.witnesses.iter().map(|process| entry("witness", process)));
-    let (id, file) = (cluster.id, cluster_file_of(cluster));
+fn describe(groups: &[(usize, &mut Cluster)], file: &Path) -> anyhow::Result<Vec<u8>> {
+    let (mut processes, mut witnesses) = (Vec::new(), Vec::new());
+    for (group, cluster) in groups {
+        let entry = |role, process: &Process| {
+            let argv: Vec<_> = process.argv.iter().map(|argument| argument.to_string_lossy()).collect();
+            json!({
+                "role": role,
+                "group": group,
+                "address": process.address,
+                "pid": process.pid(),
+                "data": process.data.to_string_lossy(),
+                "argv": argv,
+                "log": process.log.to_string_lossy(),
+            })
+        };
+        processes.extend(cluster.masters.iter().map(|process| entry("master", process)));
+        processes.extend(cluster.nodes.iter().map(|process| entry("node", process)));
+        witnesses.extend(cluster.witnesses.iter().map(|process| entry("witness", process)));
+    }
+    let first = &groups[0].1;
     // Programs put `name` before the addresses, where only a whole id will do.
     Ok(serde_json::to_vec_pretty(&json!({
-        "id": id,
-        "name": id,
+        "id": first.id,
+        "name": first.id,
         "cluster_file": file.to_string_lossy(),
-        "masters": cluster.addresses(),
+        "masters": first.addresses(),
         "processes": processes,
         "witnesses": witnesses,
     }))?)

@@ -71,6 +71,17 @@ impl GroupList {
         self.0.get(group).cloned().unwrap_or_else(unwritten)
     }
 
+    /// With this group's line replaced, or added after the last.
+    pub fn with_line(&self, group: usize, line: MasterList) -> Result<Self, BadList> {
+        let mut lines = self.0.clone();
+        match lines.get_mut(group) {
+            Some(old) => *old = MasterList { file: old.file.take(), ..line },
+            None if group == self.0.len() => lines.push(MasterList { file: self.first().file.clone(), ..line }),
+            None => return Err(BadList::NoGroup(self.0.len())),
+        }
+        Self::new(lines)
+    }
+
     /// Fails if there are several.
     pub fn only(&self) -> Result<&MasterList, BadList> {
         if self.0.len() == 1 { Ok(self.first()) } else { Err(BadList::Groups(self.0.len())) }

@@ -146,7 +146,13 @@ impl std::ops::Deref for OnMachine<'_> {
 
 impl Cluster {
     pub fn client_config(&self, tenant: &str) -> Config {
-        Config { credentials: self.credentials(), cluster_id: self.id, ..Config::new(self.addresses(), tenant) }
+        let cluster_file = (self.spec.groups > 1).then(|| self.cluster_file());
+        Config {
+            credentials: self.credentials(),
+            cluster_id: self.id,
+            cluster_file,
+            ..Config::new(self.addresses(), tenant)
+        }
     }
 
     /// Where the client of this number runs. `None` on loopback.

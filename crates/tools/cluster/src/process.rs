@@ -24,6 +24,7 @@ pub struct Process {
     /// Such as `master-0` or `node-3`.
     pub name: String,
     pub address: Address,
+    pub group: usize,
     /// Holds all that the process keeps: a master's directory, or a node's (first) disk file.
     pub data: PathBuf,
     /// Includes the program. A change to this or to `env` applies from the next start.
@@ -40,7 +41,23 @@ impl Process {
     /// Describes a process without starting it.
     pub fn new(name: String, port: Port, data: PathBuf, argv: Vec<OsString>) -> Self {
         let log = data.with_file_name(format!("{name}.log"));
-        Self { name, address: port.address(), data, argv, env: Vec::new(), log, port, child: None, frozen: false }
+        Self {
+            name,
+            address: port.address(),
+            group: 0,
+            data,
+            argv,
+            env: Vec::new(),
+            log,
+            port,
+            child: None,
+            frozen: false,
+        }
+    }
+
+    pub(crate) fn in_group(mut self, group: usize) -> Self {
+        self.group = group;
+        self
     }
 
     /// Does not wait for it to listen.

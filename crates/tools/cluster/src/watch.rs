@@ -41,8 +41,13 @@ pub fn dump(admin: &mut Admin, timeout: Duration) -> Result<Vec<StoredExtent>, A
 impl Cluster {
     /// A new operator's connection.
     pub fn admin(&self) -> anyhow::Result<Admin> {
+        self.admin_of(0)
+    }
+
+    pub fn admin_of(&self, group: usize) -> anyhow::Result<Admin> {
         let _visit = self.network.as_ref().map(|network| network.core.visit()).transpose()?;
-        Ok(Admin::connect(&self.security(), &self.addresses())?)
+        let line = self.line(group);
+        Ok(Admin::connect(&self.security().with_masters(&line), &line.addresses)?)
     }
 
     /// The primary's view, or if there is none just now, another master's.
@@ -58,8 +63,22 @@ impl Cluster {
     }
 
     /// Waits for a primary whose view meets the condition.
-    pub fn wait_for(&self, what: &str, mut met: impl FnMut(&ClusterStatus) -> bool) -> anyhow::Result<ClusterStatus> {
-        let (mut admin, deadline) = (self.admin()?, Instant::now() + PATIENCE);
+    pub fn wait_for(&self, what: &str, met: impl FnMut(&ClusterStatus) -> bool) -> anyhow::Result<ClusterStatus> {
+        self.wait_in(0, what, met)
+    }
+
+    /// Waits for that group's primary, and gives its view.
+    pub fn status_of(&self, group: usize) -> anyhow::Result<ClusterStatus> {
+        self.wait_in(group, "a primary", |_| true)
+    }
+
+    fn wait_in(
+        &self,
+        group: usize,
+        what: &str,
+        mut met: impl FnMut(&ClusterStatus) -> bool,
+    ) -> anyhow::Result<ClusterStatus> {
+        let (mut admin, deadline) = (self.admin_of(group)?, Instant::now() + PATIENCE);
         loop {
             match admin.status(ONE_TRY) {
                 Ok(status) if status.primary.is_some() && met(&status) => return Ok(status),
@@ -72,14 +91,22 @@ impl Cluster {
 
     /// Waits for a primary, and gives its index in `masters`.
     pub fn primary(&self) -> anyhow::Result<usize> {
-        let status = self.wait_for("a primary", |_| true)?;
+        self.primary_of(0)
+    }
+
+    pub fn primary_of(&self, group: usize) -> anyhow::Result<usize> {
+        let status = self.status_of(group)?;
         let leads = |master: &Process| status.primary.as_ref() == Some(&master.address);
         self.masters.iter().position(leads).context("the primary is not one of this cluster's processes")
     }
 
-    /// Waits for a primary, and tries again if it fails meanwhile.
+    /// Of every group. It waits for each primary, and tries again if that fails meanwhile.
     pub fn dump(&self) -> anyhow::Result<Vec<StoredExtent>> {
-        let (mut admin, deadline) = (self.admin()?, Instant::now() + PATIENCE);
+        Ok((0..self.spec.groups).map(|group| self.dump_of(group)).collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    pub fn dump_of(&self, group: usize) -> anyhow::Result<Vec<StoredExtent>> {
+        let (mut admin, deadline) = (self.admin_of(group)?, Instant::now() + PATIENCE);
         loop {
             match dump(&mut admin, PATIENCE / 6) {
                 Err(AdminError::Interrupted | AdminError::NoPrimary | AdminError::Unreachable)
@@ -90,9 +117,18 @@ impl Cluster {
     }
 
     /// Waits until nothing is [awaited](Self::awaited). Fails at once if a process has exited by itself.
+    /// Several groups then have a [cluster file](Self::cluster_file).
     pub fn wait_ready(&mut self) -> anyhow::Result<()> {
-        let (mut admin, deadline) = (self.admin()?, Instant::now() + PATIENCE);
-        while let Some(awaited) = self.awaited(&mut admin) {
+        (0..self.spec.groups).try_for_each(|group| self.wait_until_ready(group))?;
+        if self.spec.groups > 1 && !self.cluster_file().exists() {
+            std::fs::write(self.cluster_file(), self.groups()?.to_text())?;
+        }
+        Ok(())
+    }
+
+    fn wait_until_ready(&mut self, group: usize) -> anyhow::Result<()> {
+        let (mut admin, deadline) = (self.admin_of(group)?, Instant::now() + PATIENCE);
+        while let Some(awaited) = self.awaited_in(group, &mut admin) {
             self.check_alive()?;
             ensure!(!interrupted(), "interrupted");
             ensure!(Instant::now() < deadline, "gave up waiting for {awaited}: {}", summary(admin.status(ONE_TRY)));
@@ -104,20 +140,28 @@ impl Cluster {
     /// What keeps the cluster from being ready. It is ready when, of the processes started and not frozen, each master
     /// in the group votes and each node's disks are open.
     pub fn awaited(&mut self, admin: &mut Admin) -> Option<String> {
-        let wait = if self.is_new { POLL } else { ONE_TRY };
+        self.awaited_in(0, admin)
+    }
+
+    fn awaited_in(&mut self, group: usize, admin: &mut Admin) -> Option<String> {
+        let (is_new, id, awaits_seats) = match group.checked_sub(1).map(|later| &mut self.later_groups[later]) {
+            Some((is_new, id, awaits_seats)) => (is_new, id, awaits_seats),
+            None => (&mut self.is_new, &mut self.id, &mut self.awaits_seats),
+        };
+        let wait = if *is_new { POLL } else { ONE_TRY };
         let Ok(status) = admin.status(wait) else { return Some("the masters to answer".into()) };
-        self.is_new &= status.cluster.is_none();
-        if self.is_new {
+        *is_new &= status.cluster.is_none();
+        if *is_new {
             // It is refused until every master is up.
             drop(admin.init(None));
-            self.awaits_seats = true;
+            *awaits_seats = true;
         }
         if status.primary.is_none() {
             let missing: String = status.waiting_for.iter().map(|master| format!(", which needs {master}")).collect();
             return Some(format!("a primary{missing}"));
         }
-        self.id = self.id.or(status.cluster);
-        let expected = |process: &&Process| process.pid().is_some() && !process.is_frozen();
+        *id = id.or(status.cluster);
+        let expected = |process: &&Process| process.group == group && process.pid().is_some() && !process.is_frozen();
         if let Some(master) = self.masters.iter().filter(expected).find(|master| !has_joined(master, &status, admin)) {
             return Some(format!("{} to join", master.name));
         }
@@ -134,8 +178,8 @@ impl Cluster {
             }
         }
         let seats = self.nodes.iter().chain(&self.witnesses).filter(expected).take(SEATS).count();
-        self.awaits_seats &= (status.settled_seats as usize) < seats;
-        self.awaits_seats.then(|| "the witnesses to be seated".into())
+        *awaits_seats &= (status.settled_seats as usize) < seats;
+        awaits_seats.then(|| "the witnesses to be seated".into())
     }
 }
 
