@@ -148,6 +148,22 @@ fn a_replay_goes_on_while_a_rack_is_frozen() -> Result<()> {
 }
 
 #[test]
+fn a_replay_of_a_roll_lasts_as_long_as_the_roll() {
+    let flags = "bench replay --json --nodes 3 --disk-size 64MiB --block-size 4KB --rate 30 --sessions 5 --clients 2 \
+                 --memory 64MiB --workers 64 --no-control --duration 1s --fault roll --return-after 1s";
+    let report = kvkeep(flags.split_whitespace()).json();
+    assert!(report["seconds"].as_f64() > Some(2.0) && report["hit_blocks"].as_u64() > Some(0), "{report}");
+    assert!(report["wrong_bytes"] == 0 && report["overlaps"] == 0, "{report}");
+}
+
+#[test]
+fn a_replay_goes_on_through_three_faults_at_once() -> Result<()> {
+    let report = replay_on_racks("--fault compound --slow-bandwidth 12MB")?;
+    assert!(report["servers"]["failovers"].as_u64() > Some(0) && report["fault"]["first_get_ms"].is_f64(), "{report}");
+    Ok(())
+}
+
+#[test]
 fn a_replay_goes_on_through_a_wave_of_restarts() -> Result<()> {
     let report = replay_on_racks("--fault restart-wave")?;
     assert!(report["servers"]["failovers"].as_u64() > Some(0) && report["fault"]["first_get_ms"].is_f64(), "{report}");

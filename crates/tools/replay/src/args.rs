@@ -11,6 +11,7 @@ use kvkeep_units::{parse_duration, parse_size};
 
 use crate::{
     fault::Fault,
+    roll,
     sizes::{SizeMix, parse_block_size},
     tenants::MAX_TENANTS,
     worker_fault::WorkerFault,
@@ -120,7 +121,7 @@ pub struct Args {
     #[arg(long, default_value_t = 1, conflicts_with = "trace", help_heading = TRAFFIC)]
     pub seed: u64,
 
-    /// What to do halfway. It is not undone, without --return-after
+    /// What to do halfway, or for a roll throughout. It is not undone, without --return-after
     #[arg(long, conflicts_with = "masters", help_heading = OWN_CLUSTER)]
     pub fault: Option<Fault>,
     /// The rack that a fault strikes, from 0
@@ -138,7 +139,7 @@ pub struct Args {
     /// Bytes a second, each way, that are left to a slow node
     #[arg(long, default_value = "200MB", value_parser = parse_size, requires = "fault", help_heading = OWN_CLUSTER)]
     pub slow_bandwidth: u64,
-    /// Skip the first pass, which replays the same traffic without the fault
+    /// Skip the second pass, which replays the same traffic without the fault
     #[arg(long, requires = "fault", help_heading = OWN_CLUSTER)]
     pub no_control: bool,
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..=9))]
@@ -212,7 +213,7 @@ impl Args {
     }
 
     fn check_fault(&self, fault: Fault) -> anyhow::Result<()> {
-        let fails_over = fault.hits_primary() || fault == Fault::RestartWave;
+        let fails_over = fault.hits_primary() || matches!(fault, Fault::RestartWave | Fault::Compound);
         ensure!(!fails_over || self.master_count >= 3, "a failover needs at least 3 masters");
         ensure!(self.peer.is_empty() || fault.hits_primary(), "with --peer, a fault must strike the primary alone");
         let racks = self.deployment.racks.unwrap_or(0).min(self.nodes);
@@ -220,13 +221,19 @@ impl Args {
         ensure!(!fault.hits_rack() || self.fault_rack < racks, "--fault-rack must be below {racks}");
         ensure!(fault != Fault::CutRack || self.deployment.topology().is_some(), "cut-rack needs --deployed");
         ensure!(fault != Fault::SlowNode || self.return_after.is_none(), "a slow node is not away, so it can't return");
+        ensure!(fault != Fault::Compound || self.nodes >= 3, "compound needs at least 3 nodes");
+        ensure!(
+            !fault.rolls() || self.surge.is_none(),
+            "a roll sets the length of the run, so it can't have a --surge"
+        );
         ensure!(fault.kills() || !self.return_empty, "--return-empty needs a fault that kills");
         Ok(())
     }
 
     /// `None` for a whole trace.
     pub(crate) fn measured_for(&self) -> Option<Duration> {
-        self.duration.or(self.trace.is_none().then_some(GENERATED_FOR))
+        let of_roll = self.fault.filter(|fault| fault.rolls()).map(|_| roll::longest(self));
+        of_roll.or(self.duration).or(self.trace.is_none().then_some(GENERATED_FOR))
     }
 }
 

@@ -23,6 +23,12 @@ pub enum Fault {
     CutRack,
     /// Kills the primary, and at the same instant restarts every second node
     RestartWave,
+    /// Kills the primary and a node, and slows another node as slow-node does
+    Compound,
+    /// Stops every node in turn as a service manager does, for 3 s or --return-after. The run lasts as long as that takes
+    Roll,
+    /// The same, but each node is killed with no warning
+    RollUnannounced,
 }
 
 /// The servers that a fault strikes, by their places in the cluster.
@@ -45,8 +51,12 @@ impl Fault {
         matches!(self, Self::KillRack | Self::FreezeRack | Self::CutRack)
     }
 
+    pub fn rolls(self) -> bool {
+        matches!(self, Self::Roll | Self::RollUnannounced)
+    }
+
     pub fn kills(self) -> bool {
-        matches!(self, Self::KillPrimary | Self::KillNode | Self::KillRack | Self::RestartWave)
+        matches!(self, Self::KillPrimary | Self::KillNode | Self::KillRack | Self::RestartWave | Self::Compound)
     }
 
     pub fn victims(self, cluster: &Cluster, args: &Args) -> Result<Victims> {
@@ -58,7 +68,11 @@ impl Fault {
         if self.hits_one_node() {
             return Ok(Victims { masters: Vec::new(), nodes: vec![0] });
         }
-        let nodes = (0..cluster.nodes.len()).step_by(2).filter(|_| self == Self::RestartWave).collect();
+        let nodes = match self {
+            Self::RestartWave => (0..cluster.nodes.len()).step_by(2).collect(),
+            Self::Compound => vec![0, 1],
+            _ => Vec::new(),
+        };
         Ok(Victims { masters: vec![cluster.primary()?], nodes })
     }
 
@@ -67,8 +81,12 @@ impl Fault {
         if self == Self::CutRack {
             return victims.set_cut_off(cluster, true);
         }
+        let last_node = victims.nodes.last().map(|&node| cluster.nodes[node].address.clone());
         victims.for_each(cluster, |victim, is_node| {
             match self {
+                Self::Compound if last_node.as_ref() == Some(&victim.address) => {
+                    slow_down(victim, args.slow_bandwidth)?
+                }
                 Self::RestartWave if is_node => victim.restart()?,
                 Self::SlowNode => slow_down(victim, args.slow_bandwidth)?,
                 _ if self.kills() => victim.kill(),
@@ -133,6 +151,9 @@ impl fmt::Display for Fault {
             Self::FreezeRack => "froze a rack",
             Self::CutRack => "cut a rack off",
             Self::RestartWave => "killed the primary and restarted half of the nodes",
+            Self::Compound => "killed the primary and a node, and slowed another node",
+            Self::Roll => "began to restart every node in turn",
+            Self::RollUnannounced => "began to kill and restart every node in turn",
         })
     }
 }

@@ -11,6 +11,7 @@ mod pass;
 mod peer;
 mod reference;
 mod report;
+mod roll;
 mod score;
 mod servers;
 mod sizes;
@@ -61,17 +62,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn replay(args: &Args, bodies: &Bodies) -> anyhow::Result<Report> {
-    let requests = traffic::requests(args)?;
+    let mut requests = traffic::requests(args)?;
     let warmup = requests.partition_point(|request| request.at < args.warmup).max(args.prefill as usize);
     ensure!(warmup < requests.len(), "the warm-up leaves no request to measure");
     let half = (requests[requests.len() - 1].at - requests[warmup].at) / 2;
-    ensure!(args.return_after < Some(half), "--return-after must be under half of the run, which is {half:.1?}");
+    let return_after = args.return_after.filter(|_| !args.fault.is_some_and(fault::Fault::rolls));
+    ensure!(return_after < Some(half), "--return-after must be under half of the run, which is {half:.1?}");
 
+    let measured = measure(args, bodies, &requests, warmup, args.fault, "replaying")?;
+    requests.truncate(measured.outcomes.len());
     let control = match args.fault {
         Some(_) if !args.no_control => Some(measure(args, bodies, &requests, warmup, None, "without the fault")?),
         _ => None,
     };
-    let measured = measure(args, bodies, &requests, warmup, args.fault, "replaying")?;
 
     let outcomes = &measured.outcomes[warmup..];
     let lru = reference::lru_hits(&requests, &args.block_size, measured.capacity);
@@ -94,13 +97,13 @@ fn replay(args: &Args, bodies: &Bodies) -> anyhow::Result<Report> {
             at_seconds: (sent - outcomes[0].due).as_secs_f64(),
             resumed: Resumed::after(sent, held, outcomes),
             first_second: part(sent, sent + Duration::from_secs(1)),
-            while_away: part(sent, args.return_after.map_or(end, |away| sent + away)),
-            after_return: args.return_after.map(|away| part(sent + away, end)),
+            while_away: part(sent, return_after.map_or(end, |away| sent + away)),
+            after_return: return_after.map(|away| part(sent + away, end)),
             by_need: kind.hits_one_node().then(|| ByNeed::after(sent, outcomes)),
             by_need_without_fault: (control.as_ref().filter(|_| kind.hits_one_node()))
                 .map(|control| ByNeed::after(sent, &control.outcomes)),
         }),
-        wrong_bytes: runs().flat_map(|run| &run.outcomes).map(|outcome| outcome.wrong_bytes).sum(),
+        wrong_bytes: runs().map(|run| run.wrong_bytes).sum(),
         overlaps: runs().filter_map(|run| run.overlaps).reduce(|first, second| first + second),
         servers: measured.servers,
         cost: measured.cost,
