@@ -2,6 +2,7 @@
 
 from kvkeep._asyncio import AsyncClient
 from kvkeep._background import BackgroundSaver
+from kvkeep._choice import Choice
 from kvkeep._client import Client
 from kvkeep._errors import (
     ArgumentError,
@@ -30,6 +31,7 @@ __all__ = [
     "BackgroundSaver",
     "Buffer",
     "BufferSizeError",
+    "Choice",
     "Client",
     "ClosedError",
     "Completion",

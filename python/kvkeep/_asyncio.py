@@ -8,6 +8,7 @@ from collections.abc import Iterable, Sequence
 from typing import Self
 from weakref import WeakSet
 
+from kvkeep._choice import Choice, to_choice
 from kvkeep._client import Client
 from kvkeep._errors import BufferSizeError, ClosedError
 from kvkeep._queue import Completion, Queue, new_id
@@ -53,8 +54,38 @@ class AsyncClient:
         self._calls: _LoopCalls | None = None
         self._queues: WeakSet[Queue] = WeakSet()
         self._closed = False
+        #: The client whose queues this one uses, if it was made for a group.
+        self._root: AsyncClient | None = None
+        self._keeps_in = client.group
+
+    @property
+    def group(self) -> int:
+        return self._client.group
+
+    @property
+    def groups(self) -> list[int]:
+        return self._client.groups
+
+    def in_group(self, group: int) -> AsyncClient:
+        number = self._client.in_group(group).group
+        return self._target(number, number)
+
+    def _target(self, source: int, target: int) -> AsyncClient:
+        handle = AsyncClient(self._client._target(source, target))
+        handle._root, handle._keeps_in = self._root or self, source
+        return handle
+
+    async def choose(self, keys: Sequence[Key], *, timeout: float | None = None) -> Choice[AsyncClient]:
+        request = Request("choose", keys, (), timeout)
+        return to_choice((await self._complete(request))._chosen if len(self.groups) > 1 else None, self._target)
 
     async def _run(self, request: Request) -> list[Result]:
+        return noted((await self._complete(request)).results)
+
+    async def _complete(self, request: Request) -> Completion:
+        if self._root:
+            stays = request.keep is not None or request.pin
+            return await self._root._complete(request._replace(group=self._keeps_in if stays else self.group))
         if self._closed:
             raise ClosedError("the client is closed")
         loop = asyncio.get_running_loop()
@@ -64,7 +95,7 @@ class AsyncClient:
         completion = await self._calls.run(request)
         if completion.error:
             raise completion.error
-        return noted(completion.results)
+        return completion
 
     async def put(
         self,
@@ -181,6 +212,8 @@ class AsyncClient:
 
     def close(self) -> None:
         """Cancels the calls under way. The `Client` stays open."""
+        if self._root:
+            return self._root.close()
         self._closed = True
         for queue in self._queues:
             queue.close()

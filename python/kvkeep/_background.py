@@ -35,7 +35,7 @@ class BackgroundSaver:
 
     A save's buffers must stay unchanged until its `on_done` is called, unless it was given `copy=True`. Callbacks run
     on the saver's thread. `timeout`, `copies`, `ttl` and `pin` are those of `Client.put`, for every save. So is `keep`,
-    unless a save has its own. In a callback, `last_cause` speaks of that save.
+    unless a save has its own. A save with a `group` goes there. In a callback, `last_cause` speaks of that save.
 
     `flush` and `close` wait for the saves under way, also in a signal's handler. In a callback they return at once.
     """
@@ -83,9 +83,10 @@ class BackgroundSaver:
         on_done: OnDone | None = None,
         copy: bool = False,
         keep: float | None = None,
+        group: int | None = None,
     ) -> bool:
         """Starts a `Client.save_prefix`. False if it was shed, and then `on_done` is never called."""
-        return self._start("save_prefix", keys, buffers, on_done, copy, keep)
+        return self._start("save_prefix", keys, buffers, on_done, copy, keep, group)
 
     def put_many(
         self,
@@ -95,9 +96,10 @@ class BackgroundSaver:
         on_done: OnDone | None = None,
         copy: bool = False,
         keep: float | None = None,
+        group: int | None = None,
     ) -> bool:
         """Starts a `Client.put_many`. False if it was shed, and then `on_done` is never called."""
-        return self._start("put", keys, buffers, on_done, copy, keep)
+        return self._start("put", keys, buffers, on_done, copy, keep, group)
 
     def _start(
         self,
@@ -107,6 +109,7 @@ class BackgroundSaver:
         on_done: OnDone | None,
         copy: bool,
         keep: float | None,
+        group: int | None,
     ) -> bool:
         self._check_process()
         if copy and not isinstance(buffers, list | tuple):
@@ -116,7 +119,7 @@ class BackgroundSaver:
         id, save = new_id(), _Save(sum(map(size_of, buffers)), len(buffers), on_done)
         keep = self._keep if keep is None else keep
         # An iterator's buffers are copied as it is submitted.
-        request = Request(kind, keys, iter(buffers) if copy else buffers, *self._options, keep=keep)
+        request = Request(kind, keys, iter(buffers) if copy else buffers, *self._options, keep=keep, group=group)
         try:
             with self._lock:
                 if self._closed:

@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
+import copy
 import os
 from collections.abc import Iterable, Sequence
 from typing import Self, cast
 
 from kvkeep import _native
 from kvkeep._arguments import ready
-from kvkeep._errors import ConfigError
+from kvkeep._choice import Choice, to_choice
+from kvkeep._errors import ArgumentError, ConfigError
 from kvkeep._native import Location, Prefix
 from kvkeep._queue import Queue
 from kvkeep._types import (
@@ -36,8 +38,8 @@ class Client:
     `timeout=`, the deadline of the whole call in seconds, and never touches its buffers after it returns.
 
     Args:
-        masters: The cluster file's absolute path, or its line, `ID@host:port,...`, which may also be a list. On
-            loopback with no credentials, the addresses alone will do.
+        masters: The cluster file's absolute path, or its lines, `ID@host:port,...`, joined by `;`. One line may also
+            be a list. On loopback with no credentials, the addresses alone will do.
         tenant: Whose objects these are. Tenants never see each other's.
         timeout: The default deadline of a call.
         recompute_rate: How many bytes a second the caller could compute itself. A load then ends early rather than be
@@ -45,6 +47,7 @@ class Client:
         credentials: The tenant's file from `kvkeep credentials`. Defaults to `$KVKEEP_CREDENTIALS`.
         disk: A file to lend to the cluster. It takes this client's puts.
         disk_size: The file's size, in bytes or as text such as "16GB". Needed to create it.
+        disk_group: The group that the lent disk belongs to for life: its line in the cluster file, from 0.
         listen: Where other clients read the lent disk and the local cache from. By default, any free port.
         advertise: How they reach `listen`, if not by that address.
         streams: How many reads run at once, and as many writes.
@@ -66,6 +69,7 @@ class Client:
         credentials: str | os.PathLike[str] | None = None,
         disk: str | os.PathLike[str] | None = None,
         disk_size: int | str | None = None,
+        disk_group: int = 0,
         listen: str | None = None,
         advertise: str | None = None,
         streams: int | None = None,
@@ -77,6 +81,8 @@ class Client:
     ) -> None:
         if disk is None and disk_size is not None:
             raise ConfigError("disk_size describes a lent disk, so it needs disk=")
+        if not _is_group(disk_group) or (disk is None and disk_group):
+            raise ConfigError(f"disk_group must be a group's number, and needs disk=, but is {disk_group!r}")
         if disk is None and local_cache is None and (listen, advertise) != (None, None):
             raise ConfigError("listen and advertise say where a client serves, so they need disk= or local_cache=")
         for name, switch in (("serve_peers", serve_peers), ("encrypt", encrypt)):
@@ -91,7 +97,7 @@ class Client:
         credentials, disk, local_cache = (
             None if path is None else os.path.expanduser(path) for path in (credentials, disk, local_cache)
         )
-        lent = None if disk is None else (disk, _size("disk_size", disk_size), listen, advertise)
+        lent = None if disk is None else (disk, _size("disk_size", disk_size), disk_group, listen, advertise)
         local_size = _size("local_cache_size", local_cache_size)
         if (local_cache is None) != (local_size is None):
             raise ConfigError("local_cache and local_cache_size go together: give both or neither")
@@ -108,6 +114,39 @@ class Client:
     def timeout(self) -> float:
         """The deadline of a call that names none, in seconds."""
         return self._timeout
+
+    @property
+    def group(self) -> int:
+        """The group that its loads and saves go to. The number means the same in every process with this cluster file."""
+        return self._native.group()
+
+    @property
+    def groups(self) -> list[int]:
+        """The groups that are neither pending nor retired, as of the cluster file's last reading."""
+        return self._native.groups()
+
+    def in_group(self, group: int) -> Self:
+        """The same client, in the group on this line of the cluster file, from 0. Closing either closes both.
+
+        Its calls are `UNAVAILABLE` while that line is missing, pending or retired. A remove still goes to every group.
+        """
+        if not _is_group(group):
+            raise ArgumentError(f"a group is the number of a line in the cluster file, from 0, and not {group!r}")
+        return self._target(group, group)
+
+    def _target(self, source: int, target: int) -> Self:
+        handle = copy.copy(self)
+        handle._native = self._native.in_group(source, target)
+        return handle
+
+    def choose(self, keys: Sequence[Key], *, timeout: float | None = None) -> Choice[Self]:
+        """Where to load and save the prompt with these keys. It does not count as a use.
+
+        A group that is late or down is left out. With one group, no master is asked.
+        """
+        request = Request("choose", keys, (), timeout)
+        chosen = self._native.choose(ready(request, self._timeout)) if len(self.groups) > 1 else None
+        return to_choice(chosen, self._target)
 
     def _run(self, request: Request) -> list[Result]:
         return noted(to_results(self._native.run(ready(request, self._timeout))[0]))
@@ -275,7 +314,7 @@ class Client:
         return self._run(request)[0]
 
     def remove(self, key: Key, *, timeout: float | None = None) -> Status:
-        """`REMOVED`, `MISS` or `UNAVAILABLE`."""
+        """`REMOVED`, `MISS` or `UNAVAILABLE`. It goes to every group, and is `UNAVAILABLE` unless all have answered."""
         return self.remove_many([key], timeout=timeout)[0]
 
     def remove_many(self, keys: Sequence[Key], *, timeout: float | None = None) -> list[Status]:
@@ -303,6 +342,10 @@ class Client:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+
+def _is_group(group: object) -> bool:
+    return type(group) is int and 0 <= group < 2**32
 
 
 def _size(name: str, size: int | str | None) -> int | None:

@@ -14,8 +14,9 @@ from typing import Self
 
 from kvkeep import _native
 from kvkeep._arguments import ready
+from kvkeep._choice import Choice, to_choice
 from kvkeep._errors import ClosedError, Error
-from kvkeep._types import Buffer, Key, RawAnswer, Request, Status, leading_hits, statuses, to_origins, to_results
+from kvkeep._types import Buffer, Key, RawAnswer, RawChoice, Request, Status, leading_hits, statuses, to_origins, to_results
 
 _SIGNAL_PERIOD_S = 0.1
 
@@ -25,10 +26,10 @@ new_id = itertools.count(1).__next__
 class Completion:
     """The end of a submitted call. Its buffers are the caller's again."""
 
-    __slots__ = ("error", "id", "origins", "results")
+    __slots__ = ("_chosen", "error", "id", "origins", "results")
 
-    def __init__(self, id: int, answers: list[RawAnswer], error: Error | None) -> None:
-        self.id = id
+    def __init__(self, id: int, answers: list[RawAnswer], error: Error | None, chosen: RawChoice = None) -> None:
+        self.id, self._chosen = id, chosen
         self.results = to_results(answers)
         """One for each buffer, or for each key of a call without buffers. Empty if there is an error."""
         self.origins = to_origins(answers)
@@ -45,6 +46,11 @@ class Completion:
         """How many leading results are hits."""
         return leading_hits(self.results)
 
+    @property
+    def choice(self) -> Choice[int]:
+        """What a `submit_choose` found, with each group as its number."""
+        return to_choice(self._chosen, lambda _, target: target)
+
     def __repr__(self) -> str:
         return f"Completion(id={self.id}, results={self.results}, error={self.error!r})"
 
@@ -53,6 +59,7 @@ class Queue:
     """Calls that return an id at once, and later exactly one `Completion`. Made by `Client.queue`.
 
     Each `submit_` method means what the `Client` method of its name does. Any thread may submit, poll and cancel.
+    With `group`, a call goes to that group in place of the client's, so one queue serves them all.
 
     If a signal's exception, such as `KeyboardInterrupt`, comes out of `poll`, the completions are still there. A
     `submit_` call that raises leaves nothing running.
@@ -79,7 +86,7 @@ class Queue:
         taken: list[_native.Call] = []
         try:
             self._native.take(taken)
-            completions = [Completion(call.id, *call.outcome()) for call in taken]
+            completions = [Completion(call.id, *call.outcome(), call.chosen()) for call in taken]
             if each:
                 for completion in completions:
                     each(completion)
@@ -95,8 +102,9 @@ class Queue:
         *,
         timeout: float | None = None,
         recompute_rate: float | None = None,
+        group: int | None = None,
     ) -> int:
-        return self._submit(Request("get", keys, buffers, timeout, recompute_rate=recompute_rate))
+        return self._submit(Request("get", keys, buffers, timeout, recompute_rate=recompute_rate, group=group))
 
     def submit_load_prefix(
         self,
@@ -105,8 +113,9 @@ class Queue:
         *,
         timeout: float | None = None,
         recompute_rate: float | None = None,
+        group: int | None = None,
     ) -> int:
-        return self._submit(Request("load_prefix", keys, buffers, timeout, recompute_rate=recompute_rate))
+        return self._submit(Request("load_prefix", keys, buffers, timeout, recompute_rate=recompute_rate, group=group))
 
     def submit_put(
         self,
@@ -118,8 +127,9 @@ class Queue:
         ttl: float | None = None,
         pin: bool = False,
         keep: float | None = None,
+        group: int | None = None,
     ) -> int:
-        return self._submit(Request("put", keys, buffers, timeout, copies, ttl, pin, keep=keep))
+        return self._submit(Request("put", keys, buffers, timeout, copies, ttl, pin, keep=keep, group=group))
 
     def submit_save_prefix(
         self,
@@ -133,22 +143,26 @@ class Queue:
         keep: float | None = None,
         skipped: int = 0,
         beside: Sequence[Key] = (),
+        group: int | None = None,
     ) -> int:
         return self._submit(
-            Request("save_prefix", keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep, beside=beside)
+            Request("save_prefix", keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep, beside=beside, group=group)
         )
 
-    def submit_exists(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
-        return self._submit(Request("exists", keys, (), timeout))
+    def submit_exists(self, keys: Sequence[Key], *, timeout: float | None = None, group: int | None = None) -> int:
+        return self._submit(Request("exists", keys, (), timeout, group=group))
 
-    def submit_match_prefix(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
-        return self._submit(Request("match_prefix", keys, (), timeout))
+    def submit_match_prefix(self, keys: Sequence[Key], *, timeout: float | None = None, group: int | None = None) -> int:
+        return self._submit(Request("match_prefix", keys, (), timeout, group=group))
 
-    def submit_origins(self, keys: Sequence[Key], *, prefix: bool = False, timeout: float | None = None) -> int:
-        return self._submit(Request("prefix_origins" if prefix else "origins", keys, (), timeout))
+    def submit_origins(self, keys: Sequence[Key], *, prefix: bool = False, timeout: float | None = None, group: int | None = None) -> int:
+        return self._submit(Request("prefix_origins" if prefix else "origins", keys, (), timeout, group=group))
 
-    def submit_prefetch(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
-        return self._submit(Request("prefetch", keys, (), timeout))
+    def submit_prefetch(self, keys: Sequence[Key], *, timeout: float | None = None, group: int | None = None) -> int:
+        return self._submit(Request("prefetch", keys, (), timeout, group=group))
+
+    def submit_choose(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
+        return self._submit(Request("choose", keys, (), timeout))
 
     def submit_remove(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
         return self._submit(Request("remove", keys, (), timeout))

@@ -100,6 +100,7 @@ Kind: TypeAlias = Literal[
     "locate_prefix",
     "read_prefix",
     "sizes",
+    "choose",
 ]
 
 
@@ -122,9 +123,11 @@ class Request(NamedTuple):
     location: Location | None = None
     prefix: Prefix | None = None
     first: int = 0
+    group: int | None = None
 
 
 RawAnswer: TypeAlias = tuple[int, int, str | None, int]
+RawChoice: TypeAlias = tuple[int, int, int, int] | None
 
 _STATUSES = tuple(Status)
 _last_cause: ContextVar[str | None] = ContextVar("kvkeep_last_cause", default=None)

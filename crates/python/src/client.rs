@@ -3,13 +3,13 @@
 
 use std::{num::NonZeroU64, path::PathBuf, time::Instant};
 
-use kvkeep::{Address, Config, Disk, Kind, LocalCache, Operation, Sink};
+use kvkeep::{Address, Chosen, Config, Disk, Kind, LocalCache, Operation, Sink};
 use pyo3::{prelude::*, types::PyBytes};
 
 use crate::{
     buffers::{Held, unfilled_bytes},
     errors::{ConfigError, raised},
-    request::{self, RawAnswer, Request, raw},
+    request::{self, RawAnswer, RawChoice, Request, raw, raw_choice},
 };
 
 #[pyclass(frozen, module = "kvkeep._native")]
@@ -64,13 +64,14 @@ struct Ended<'py> {
     is_hit: bool,
     location: Option<kvkeep::Location>,
     prefix: kvkeep::Prefix,
+    chosen: Option<Chosen>,
 }
 
 /// The path and size, whether to serve peers, the listen address and the advertised address.
 type CacheFolder = (PathBuf, u64, bool, Option<String>, Option<String>);
 
-/// The path, size, listen address and advertised address.
-type LentDisk = (PathBuf, Option<u64>, Option<String>, Option<String>);
+/// The path, size, group, listen address and advertised address.
+type LentDisk = (PathBuf, Option<u64>, usize, Option<String>, Option<String>);
 
 fn address(text: &str) -> PyResult<Address> {
     text.parse::<Address>().map_err(|error| ConfigError::new_err(error.to_string()))
@@ -98,7 +99,7 @@ fn run<'py>(
     let answers = completion.answers.map_err(raised)?;
     held.hand_over(py, &answers)?;
     let answers = raw(py, &answers, &completion.origins)?;
-    Ok(Ended { answers, is_hit, location: completion.location, prefix: completion.prefix })
+    Ok(Ended { answers, is_hit, location: completion.location, prefix: completion.prefix, chosen: completion.chosen })
 }
 
 #[pymethods]
@@ -121,7 +122,7 @@ impl Client {
         // Without this, a lent disk could fail and say nothing.
         kvkeep_telemetry::LogArgs::from_environment().init("warn");
         // A cluster file's path or lines may have been split at their commas.
-        let masters = masters.join(",").parse::<kvkeep::MasterList>();
+        let masters = masters.join(",").parse::<kvkeep::GroupList>();
         let masters = masters.map_err(|error| ConfigError::new_err(error.to_string()))?;
         let mut config = Config {
             timeout: kvkeep::seconds("timeout", timeout).map_err(raised)?,
@@ -135,8 +136,8 @@ impl Client {
             (config.settings.streams, config.settings.streams_per_node) = (streams, streams.div_ceil(2));
         }
         let parsed = |text: Option<String>| text.as_deref().map(address).transpose();
-        if let Some((path, size, listen, advertise)) = disk {
-            config.disk = Some(Disk { path, size, listen: parsed(listen)?, advertise: parsed(advertise)? });
+        if let Some((path, size, group, listen, advertise)) = disk {
+            config.disk = Some(Disk { path, size, group, listen: parsed(listen)?, advertise: parsed(advertise)? });
         }
         if let Some((folder, size, serve_peers, listen, advertise)) = local_cache {
             config.local_cache =
@@ -173,6 +174,26 @@ impl Client {
         (read.timeout, read.recompute_rate) = (timeout.map(|it| it.saturating_sub(began.elapsed())), recompute_rate);
         let read = run(py, &self.0, read, Held::default())?;
         Ok((read.answers, read.is_hit.then_some(body)))
+    }
+
+    fn choose(&self, py: Python<'_>, request: Request<'_>) -> PyResult<RawChoice> {
+        let mut held = Held::default();
+        // SAFETY: the operation has ended before `held` is dropped.
+        let operation = unsafe { request.prepare(&self.0, &mut held) }?;
+        Ok(raw_choice(run(py, &self.0, operation, held)?.chosen))
+    }
+
+    /// The target of a choice with these groups.
+    fn in_group(&self, source: usize, target: usize) -> Self {
+        Self(self.0.choice(Some(Chosen { source, target, ..Chosen::default() })).target)
+    }
+
+    fn group(&self) -> usize {
+        self.0.group()
+    }
+
+    fn groups(&self) -> Vec<usize> {
+        self.0.groups()
     }
 
     fn count_key_space(&self, py: Python<'_>, model: &str, id: &str, found: u64, missed: u64) -> PyResult<()> {

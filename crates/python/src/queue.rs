@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep::{Answer, Error, Mailbox, Origin, Ticket};
+use kvkeep::{Answer, Chosen, Error, Mailbox, Origin, Ticket};
 use pyo3::{
     exceptions::{PyBaseException, PyException},
     prelude::*,
@@ -24,10 +24,10 @@ use crate::{
     buffers::Held,
     client::Client,
     errors::raised,
-    request::{RawAnswer, Request, raw},
+    request::{RawAnswer, RawChoice, Request, raw, raw_choice},
 };
 
-type Ending = (PyResult<Vec<Answer>>, Vec<Origin>);
+type Ending = (PyResult<Vec<Answer>>, Vec<Origin>, Option<Chosen>);
 
 #[pyclass(frozen, module = "kvkeep._native")]
 pub struct Call {
@@ -43,7 +43,7 @@ pub struct Call {
 impl Call {
     /// Waits for the call's end, and hands its hits over. After that nothing touches its buffers.
     fn settle(&self, py: Python<'_>) -> PyResult<()> {
-        let (answers, _) = self.ending.get().unwrap_or_else(|| py.detach(|| self.ending.wait()));
+        let (answers, ..) = self.ending.get().unwrap_or_else(|| py.detach(|| self.ending.wait()));
         let mut held = self.held.lock_py_attached(py).unwrap();
         if let (Some(held), Ok(answers)) = (&*held, answers) {
             match held.hand_over(py, answers) {
@@ -61,9 +61,13 @@ impl Call {
 
 #[pymethods]
 impl Call {
+    fn chosen(&self) -> RawChoice {
+        raw_choice(self.ending.wait().2)
+    }
+
     /// The answers and the error of a call that [`Queue::take`] gave.
     fn outcome<'py>(&self, py: Python<'py>) -> PyResult<(Vec<RawAnswer<'py>>, Option<Py<PyBaseException>>)> {
-        let (answers, origins) = self.ending.wait();
+        let (answers, origins, _) = self.ending.wait();
         match (answers, self.failure.get()) {
             (Err(error), _) | (_, Some(error)) => Ok((Vec::new(), Some(error.clone_ref(py).into_value(py)))),
             (Ok(answers), None) => Ok((raw(py, answers, origins)?, None)),
@@ -120,7 +124,7 @@ impl Queue {
         let ending = Arc::new(OnceLock::new());
         let (slot, ended) = (ending.clone(), self.ended.clone());
         let on_done = move |completion: kvkeep::Completion| {
-            drop(slot.set((completion.answers.map_err(raised), completion.origins)));
+            drop(slot.set((completion.answers.map_err(raised), completion.origins, completion.chosen)));
             ended.push(id);
         };
         // Locked first, so that another thread's poll can't look for the entry before it is there.

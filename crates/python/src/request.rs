@@ -3,7 +3,7 @@
 
 use std::{iter, time::Instant};
 
-use kvkeep::{Answer, Kind, Operation, Origin, PutOptions};
+use kvkeep::{Answer, Chosen, Kind, Operation, Origin, PutOptions};
 use pyo3::{
     exceptions::PyTypeError,
     intern,
@@ -28,6 +28,13 @@ const SECONDS: &str = "a number of seconds";
 
 /// The status's number, the size, the cause and the origin's number.
 pub type RawAnswer<'py> = Bound<'py, PyTuple>;
+
+/// The source and what it has, and the target and what it has. `None` if there is only one group.
+pub type RawChoice = Option<(usize, usize, usize, usize)>;
+
+pub fn raw_choice(chosen: Option<Chosen>) -> RawChoice {
+    chosen.map(|Chosen { source, matched, target, held }| (source, matched, target, held))
+}
 
 /// A run of equal answers shares one tuple, so that a huge call that has run out of time returns soon.
 pub fn raw<'py>(py: Python<'py>, answers: &[Answer], origins: &[Origin]) -> PyResult<Vec<RawAnswer<'py>>> {
@@ -58,6 +65,7 @@ impl<'py> Request<'py> {
         let timeout = seconds("timeout", field!("timeout", SECONDS))?.unwrap_or(client.timeout());
         let mut operation = Operation::new(kind, &keys(&field!("keys"))?);
         operation.recompute_rate = recompute_rate(&field!("recompute_rate"))?;
+        operation.group = field!("group", "an int that is not negative");
         if kind.stores_buffers() {
             let copies: i64 = field!("copies", "an int");
             let (ttl, pin) = (seconds("ttl", field!("ttl", SECONDS))?, field!("pin", "True or False"));

@@ -196,7 +196,8 @@ pub enum Outcome {
     Located(Location),
     /// For each key, its object, or why there is none.
     Identified(Vec<Result<Location, Answer>>),
-    Chosen(Chosen),
+    /// `None` if there is only one group.
+    Chosen(Option<Chosen>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use kvkeep_client_core::{Answer, CallError, Location, Origin, Outcome, Recompute, Status};
+use kvkeep_client_core::{Answer, CallError, Location, Origin, Outcome, Recompute, Status, choice::Chosen};
 
 use crate::{Error, Kind, Ticket};
 
@@ -18,6 +18,8 @@ pub struct Completion {
     pub location: Option<Location>,
     /// What a `locate_prefix` found.
     pub prefix: Prefix,
+    /// What a `choose` found, unless there is only one group. [`Client::choice`](crate::Client::choice) takes it.
+    pub chosen: Option<Chosen>,
     /// The buffers that were given as vectors, in order.
     pub buffers: Vec<Vec<u8>>,
 }
@@ -62,11 +64,15 @@ impl Completion {
         buffers: Vec<Vec<u8>>,
     ) -> Self {
         let is_local = |index: usize| origins.get(index) == Some(&Origin::Local);
-        let mut location = None;
+        let (mut location, mut chosen) = (None, None);
         let mut prefix = Prefix::default();
         let answers = result.map_err(Error::from).map(|outcome| match outcome {
             Outcome::Answers(answers) => answers,
             Outcome::Located(found) => vec![Answer::hit(location.insert(found).size)],
+            Outcome::Chosen(found) => {
+                chosen = found;
+                Vec::new()
+            }
             Outcome::Identified(objects) => {
                 let answers = judge(kind, &objects, is_local);
                 if kind == Kind::LocatePrefix {
@@ -77,7 +83,7 @@ impl Completion {
             }
         });
         origins.resize(answers.as_ref().map_or(0, Vec::len), Origin::Node);
-        Self { ticket, answers, origins, location, prefix, buffers }
+        Self { ticket, answers, origins, location, prefix, chosen, buffers }
     }
 
     /// How many leading answers are hits.

@@ -12,17 +12,20 @@ mod transfers;
 use std::{
     collections::HashMap,
     mem,
-    sync::{Arc, Condvar, Mutex, MutexGuard},
+    sync::{
+        Arc, Condvar, Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
 
 use kvkeep_client_core::{CallError, CallId, Effect, Machine, Outcome, Settings};
 use kvkeep_local_cache::Purge;
-use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
+use kvkeep_net::{Endpoint, GroupEvent, LinkEvent, LinkSender, MasterLinks, Rejection};
 use kvkeep_node_server::{DiskStatus, LocalDisks};
 use kvkeep_protocol::{
-    ConnectionId, TenantId, Time,
+    ConnectionId, MAX_GROUPS, MasterList, TenantId, Time,
     control::ToMaster,
     data::TransferId,
     key_spaces::{KeySpace, Matches},
@@ -60,6 +63,8 @@ pub(crate) struct Driver {
     /// The client's own server, of its lent disk or its local cache.
     local_disks: Option<LocalDisks>,
     serves_peers: bool,
+    /// A bit for each live group, so that a caller need not take the lock to learn that there is only one.
+    live_groups: AtomicU64,
 }
 
 struct State {
@@ -112,6 +117,7 @@ impl Driver {
         if local.is_some() {
             machine.use_local_cache();
         }
+        machine.lend_in(config.disk_group());
         let tenant = TenantId::of(&config.tenant);
         let driver = Arc::new_cyclic(|driver| Self {
             state: Mutex::new(State {
@@ -144,9 +150,12 @@ impl Driver {
             threads,
             local_disks,
             serves_peers: config.served_cache().is_some(),
+            live_groups: AtomicU64::default(),
         });
+        driver.set_groups(&mut driver.lock(), endpoint.groups().lines().iter().map(MasterList::is_live));
         let (listener, timer) = (driver.clone(), driver.clone());
-        let links = MasterLinks::start(endpoint, &config.masters, move |links, event| listener.heard(links, event))?;
+        let links =
+            MasterLinks::start_for_groups(endpoint, &config.masters, move |links, event| listener.heard(links, event))?;
         thread::Builder::new().name("kvkeep-timer".into()).spawn(move || timer.keep_time())?;
         Ok((driver, links))
     }
@@ -157,6 +166,16 @@ impl Driver {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap()
+    }
+
+    fn set_groups(&self, state: &mut State, live: impl IntoIterator<Item = bool>) {
+        state.machine.set_groups(self.now(), live);
+        self.live_groups.store(state.machine.live_groups().map(|group| 1 << group).sum(), Relaxed);
+    }
+
+    pub fn live_groups(&self) -> Vec<usize> {
+        let live = self.live_groups.load(Relaxed);
+        (0..MAX_GROUPS).filter(|group| live >> group & 1 == 1).collect()
     }
 
     pub fn follow_own_disk(&self, own_disk: OwnDisk) {
@@ -192,22 +211,11 @@ impl Driver {
         local.inspect(|local| local.close());
     }
 
-    fn heard(self: &Arc<Self>, links: &LinkSender, event: LinkEvent) {
+    fn heard(self: &Arc<Self>, links: &LinkSender, event: GroupEvent) {
         let mut state = self.lock();
-        let now = self.now();
         match event {
-            LinkEvent::Up(_) => state.links = links.clone(),
-            LinkEvent::Message(connection, message) => state.machine.received(now, connection, message),
-            LinkEvent::Down(connection) => state.machine.closed(now, connection),
-            LinkEvent::Named(_) => {}
-            LinkEvent::Disputed(dispute) => state.machine.set_disputed(dispute.is_some()),
-            LinkEvent::Rejected(master, rejection) => {
-                let why = format!("{master} turned this client away: {rejection}");
-                let is_credential = matches!(rejection, Rejection::Credential(_));
-                state
-                    .machine
-                    .turned_away(now, if is_credential { CallError::Credential(why) } else { CallError::Refused(why) });
-            }
+            GroupEvent::Listed(live) => self.set_groups(&mut state, live),
+            GroupEvent::Link(group, event) => state.heard(self.now(), links, group, event),
         }
         if state.awaits_greeting && state.machine.has_primary() {
             state.awaits_greeting = false;
@@ -267,6 +275,25 @@ impl Driver {
 }
 
 impl State {
+    fn heard(&mut self, now: Time, links: &LinkSender, group: usize, event: LinkEvent) {
+        match event {
+            LinkEvent::Up(connection) => {
+                self.links = links.clone();
+                self.machine.connected(connection, group);
+            }
+            LinkEvent::Message(connection, message) => self.machine.received(now, connection, message),
+            LinkEvent::Down(connection) => self.machine.closed(now, connection),
+            LinkEvent::Named(_) => {}
+            LinkEvent::Disputed(dispute) => self.machine.set_disputed(group, dispute.is_some()),
+            LinkEvent::Rejected(master, rejection) => {
+                let why = format!("{master} turned this client away: {rejection}");
+                let is_credential = matches!(rejection, Rejection::Credential(_));
+                let error = if is_credential { CallError::Credential(why) } else { CallError::Refused(why) };
+                self.machine.turned_away(now, group, error);
+            }
+        }
+    }
+
     /// Calls wait for their client's own mount, and the masters can't know of a disk that failed before it mounted.
     fn check_own_disk(&mut self) {
         if let Some(own_disk) = &self.own_disk {
@@ -288,8 +315,8 @@ impl State {
                     pending.parts.leave(buffers);
                 }
             }
-            Effect::PurgeLocalCache(below) => {
-                self.local.iter().for_each(|local| local.purge(Purge { cluster: self.machine.cluster(), below }));
+            Effect::PurgeLocalCache(cluster, below) => {
+                self.local.iter().for_each(|local| local.purge(Purge { cluster, below }));
             }
             Effect::Start(job) => self.start(job, deferred),
             Effect::Stop(id) => self.stop(id, deferred),

@@ -24,6 +24,7 @@ pub enum Kind {
     ReadInto,
     LocatePrefix,
     ReadPrefix,
+    Choose,
     /// As `Exists`, for a binding's get that needs buffers of those sizes. It ends when the get would.
     #[doc(hidden)]
     Sizes,
@@ -65,6 +66,7 @@ impl FromStr for Kind {
             "read_into" => Self::ReadInto,
             "locate_prefix" => Self::LocatePrefix,
             "read_prefix" => Self::ReadPrefix,
+            "choose" => Self::Choose,
             "sizes" => Self::Sizes,
             _ => return Err(Error::Argument(format!("there is no call named {name:?}"))),
         })

@@ -33,10 +33,12 @@
 //! | `checksum_failures` | Chunks that failed verification |
 //! | `local_hit_bytes`, `local_miss_bytes` | Bytes that the local cache had, and lacked |
 //! | `local_stalls` | Loads that gave up on the local cache's folder |
+//! | `groups_left_out` | Groups that a `choose` went without, since they were late or down |
 //! | `served_bytes` | Bytes served to peers, as stored |
 //! | `peer_misses`, `failed_peers` | Peers that lacked an object, and that were passed over |
 
 mod buffer;
+mod choice;
 mod client;
 mod completion;
 mod config;
@@ -55,14 +57,17 @@ mod transport;
 mod uncached;
 
 pub use buffer::{Sink, Source};
+pub use choice::Choice;
 pub use client::Client;
 pub use completion::{Completion, Prefix};
 pub use config::{Config, Disk, LocalCache};
 pub use error::Error;
 pub use kind::Kind;
-pub use kvkeep_client_core::{Answer, CallError, Cause, Location, Origin, PutOptions, Settings, Status};
+pub use kvkeep_client_core::{
+    Answer, CallError, Cause, Location, Origin, PutOptions, Settings, Status, choice::Chosen,
+};
 pub use kvkeep_protocol::{
-    Address, ClusterId, ClusterName, KeyDigest, MasterList, NamespaceId, ObjectId, limits,
+    Address, ClusterId, ClusterName, GroupList, KeyDigest, MasterList, NamespaceId, ObjectId, limits,
     objects::{CopyAt, NotKept},
 };
 pub use operation::{Operation, Ticket, recompute_rate, seconds};

@@ -29,6 +29,8 @@ pub struct Operation<'a> {
     keys: Keys,
     buffers: Vec<Buffer>,
     pub timeout: Option<Duration>,
+    /// See [`Client::in_group`](crate::Client::in_group).
+    pub group: Option<usize>,
     /// For a load: [`Config::recompute_rate`](crate::Config::recompute_rate). Zero says that the caller can't recompute.
     pub recompute_rate: Option<u64>,
     /// For a put.
@@ -80,12 +82,16 @@ pub(crate) struct Defaults {
     pub recompute_rate: Option<NonZeroU64>,
     pub options: PutOptions,
     pub keep: Option<Duration>,
+    pub group: usize,
+    /// The group of a save with a keep or a pin.
+    pub keeps_in: usize,
 }
 
 /// An operation as the driver takes it.
 pub(crate) struct Prepared {
     pub kind: Kind,
     pub times: Times,
+    pub group: usize,
     pub call: Call,
     pub buffers: Vec<Buffer>,
     /// If its objects are encrypted, one for each of the call's keys or locations.
@@ -100,6 +106,7 @@ impl<'a> Operation<'a> {
             keys: Keys::of(keys.iter()),
             buffers: Vec::new(),
             timeout: None,
+            group: None,
             recompute_rate: None,
             options: None,
             keep: None,
@@ -231,6 +238,10 @@ impl<'a> Operation<'a> {
         Self { beside: Keys::of(chain.iter().rev().take(2)), ..self }
     }
 
+    pub fn choose(keys: &[impl AsRef<[u8]>]) -> Self {
+        Self::new(Kind::Choose, keys)
+    }
+
     pub fn remove_many(keys: &[impl AsRef<[u8]>]) -> Self {
         Self::new(Kind::Remove, keys)
     }
@@ -278,6 +289,8 @@ impl<'a> Operation<'a> {
         let (kind, times) = (self.kind, self.times(defaults));
         let (options, keep) = (self.options.unwrap_or(defaults.options), self.keep.or(defaults.keep));
         self.check(&options)?;
+        let stays = kind.stores_buffers() && (options.pin || keep.is_some());
+        let group = self.group.unwrap_or(if stays { defaults.keeps_in } else { defaults.group });
         if kind == Kind::Prefetch {
             self.buffers = self.keys.iter().map(|_| Buffer::discarding()).collect();
         }
@@ -331,9 +344,10 @@ impl<'a> Operation<'a> {
                 Call::Put { keys, skipped, beside, sizes, prefix: true, options, keep }
             }
             Kind::Remove => Call::Remove { keys },
+            Kind::Choose => Call::Choose { keys },
         };
         let call = if secrets.is_some() { call.encrypted()? } else { call };
-        Ok(Prepared { kind, times, call, buffers: self.buffers, secrets })
+        Ok(Prepared { kind, times, group, call, buffers: self.buffers, secrets })
     }
 }
 
@@ -372,8 +386,14 @@ mod tests {
     use super::*;
 
     fn refusal(operation: Operation<'_>) -> String {
-        let defaults =
-            Defaults { timeout: LONGEST_TIME, recompute_rate: None, options: PutOptions::default(), keep: None };
+        let defaults = Defaults {
+            timeout: LONGEST_TIME,
+            recompute_rate: None,
+            options: PutOptions::default(),
+            keep: None,
+            group: 0,
+            keeps_in: 0,
+        };
         operation.prepare(TenantId::of("acme"), None, &defaults).err().expect("it was accepted").to_string()
     }
 

@@ -19,7 +19,9 @@ pub(crate) fn start(config: &Config, endpoint: &Endpoint, local: Option<&Local>)
     let rack = parse_rack(config.rack.as_deref().unwrap_or_default()).map_err(|why| Error::Config(why.to_string()))?;
     let (disk, cache) = (config.disk.as_ref(), config.served_cache());
     let disks = disk.map(|disk| DiskConfig { path: disk.path.clone(), size: disk.size });
-    let mut node = kvkeep_node_server::Config::new(endpoint.clone(), config.masters.clone(), Vec::from_iter(disks));
+    let group = config.disk_group();
+    let masters = if group == 0 { config.masters.clone() } else { endpoint.groups().line(group).addresses };
+    let mut node = kvkeep_node_server::Config::new(endpoint.in_group(group), masters, Vec::from_iter(disks));
     let listen = disk.and_then(|disk| disk.listen.as_ref()).or(cache.and_then(|cache| cache.listen.as_ref()));
     let advertise = disk.and_then(|disk| disk.advertise.as_ref()).or(cache.and_then(|cache| cache.advertise.as_ref()));
     node.rack = rack;

@@ -25,6 +25,7 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(3);
 pub(crate) struct Search {
     terms: Terms,
     keys: Vec<KeyDigest>,
+    /// None if there is only one group.
     inquiries: Vec<Inquiry>,
     first_answer: Option<Time>,
     /// When the groups were last asked again.
@@ -78,7 +79,8 @@ impl Inquiry {
 impl Search {
     pub fn new(terms: Terms, keys: Vec<KeyDigest>, groups: impl Iterator<Item = usize>) -> Self {
         let inquiries = groups.map(|group| Inquiry { group, offer: None, most: keys.len(), stage: Stage::ToAsk });
-        Self { terms, asked_again: None, inquiries: inquiries.collect(), keys, first_answer: None }
+        let inquiries = Some(Vec::from_iter(inquiries)).filter(|all| all.len() > 1).unwrap_or_default();
+        Self { terms, keys, inquiries, first_answer: None, asked_again: None }
     }
 
     /// With `None`, the group's masters can't answer probes.
@@ -179,6 +181,6 @@ impl Search {
     pub fn give_up(&self) -> Outcome {
         let left_out = self.inquiries.iter().filter(|inquiry| inquiry.offer.is_none()).count();
         metrics::counter!("kvkeep_client_groups_left_out_total").increment(left_out as u64);
-        Outcome::Chosen(self.chosen(Inquiry::least))
+        Outcome::Chosen((!self.inquiries.is_empty()).then(|| self.chosen(Inquiry::least)))
     }
 }

@@ -69,7 +69,7 @@ fn answer_probes(stage: &mut Stage, held: &[Option<usize>]) -> Vec<Vec<usize>> {
 
 fn chosen(stage: &Stage, call: CallId) -> Option<Chosen> {
     let Ok(Outcome::Chosen(chosen)) = stage.result(call)? else { panic!("{:?}", stage.result(call)) };
-    Some(*chosen)
+    *chosen
 }
 
 #[test]
@@ -182,6 +182,13 @@ fn a_few_keys_give_the_choice_that_the_whole_prompt_would() {
         }
     }
     assert!(moved > 0);
+}
+
+#[test]
+fn with_one_group_no_master_is_asked() {
+    let mut stage = Stage::new();
+    let call = stage.start(Call::Choose { keys: keys(10) });
+    assert_eq!((stage.result(call), stage.sent.len()), (Some(&Ok(Outcome::Chosen(None))), 0));
 }
 
 #[test]

@@ -46,7 +46,7 @@ impl Driver {
     /// The buffers' memory must stay valid until `on_done` is called, or [`Driver::cancel`] has returned.
     pub fn submit(
         self: &Arc<Self>,
-        Prepared { kind, times, call, buffers, secrets }: Prepared,
+        Prepared { kind, times, group, call, buffers, secrets }: Prepared,
         on_done: OnDone,
     ) -> Result<CallId, Error> {
         let origins = vec![Origin::Node; buffers.len()];
@@ -73,7 +73,7 @@ impl Driver {
         // A prefetch that is cut short still has to learn what the local cache took.
         let kept_back = if kind == Kind::Prefetch { patience.longest_wait } else { Duration::ZERO };
         let recompute = times.recompute.map(|recompute| Recompute { spent: times.began.elapsed(), ..recompute });
-        let id = state.machine.start_against(self.now(), call, timeout - kept_back, recompute)?;
+        let id = state.machine.start_in(self.now(), group, call, timeout - kept_back, recompute)?;
         let pending = Pending {
             buffers,
             secrets,

@@ -22,7 +22,8 @@ impl Driver {
                 self.on_session(session, |state| state.machine.accepted_by(node));
             }
         };
-        let was_open = match Box::pin(self.endpoint.connect_data_telling(node, self.tenant, on_accepted)).await {
+        let endpoint = self.endpoint.for_all_groups();
+        let was_open = match Box::pin(endpoint.connect_data_telling(node, self.tenant, on_accepted)).await {
             Ok(lane) => {
                 self.on_session(session, |state| state.machine.heard(node, Sign::Bytes));
                 let on_event = |event| match event {
