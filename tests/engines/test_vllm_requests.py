@@ -163,6 +163,34 @@ def test_a_bug_in_the_connector_costs_only_the_cache(tmp_path, options, internal
     internal_errors.clear()
 
 
+def ask_together(engine, prompts):
+    """Each one's log-probability, and the objects that were loaded for all."""
+    with mock.patch.object(Store, "load", autospec=True, side_effect=Store.load) as load:
+        names = [engine.add(prompt) for prompt in prompts]
+        return [engine.finish(name)[0] for name in names], sum(len(call.args[1]) for call in load.call_args_list)
+
+
+@pytest.mark.parametrize(("model", "for_both"), [("llama", (2 + 4 + 4) / 6), ("gemma3", 2)])
+def test_requests_that_share_a_prefix_load_it_once(tmp_path, options, model, for_both):
+    """Two prompts branch after two chunks. Gemma's can't share those, as neither loads its windows for that point."""
+    with contextlib.closing(Engine(getattr(models, model)(tmp_path / "model"), options)) as engine:
+        head = tokens(next(SEEDS), 2 * CHUNK)
+        prompts = [head + prompt_of(4) for _ in range(2)]
+        scores = [engine.ask(prompt)[0].expected for prompt in prompts]
+        _, alone = ask_together(engine, prompts[:1])
+        assert ask_together(engine, prompts[:1] * 8) == (scores[:1] * 8, alone)
+        answers, loaded = ask_together(engine, prompts * 4)
+        assert (answers, loaded / alone) == (scores * 4, for_both)
+
+        # Those that have waited for a load in vain don't then wait for each other's.
+        names, parked = [engine.add(prompts[0]) for _ in range(4)], engine.scheduler.connector._scheduler._room
+        engine.scheduler.scheduler_config.long_prefill_token_threshold = 32
+        with mock.patch.object(Store, "load", return_value=0):
+            engine.step_until(lambda: len(parked) >= 3 or not engine.scheduler.has_requests(), steps=1)
+        assert len(parked) >= 3
+        assert [engine.finish(name)[0] for name in names] == scores[:1] * 4
+
+
 def test_a_request_gets_no_keep_unless_the_server_allows_it(tmp_path, options, cluster):
     with contextlib.closing(Engine(models.llama(tmp_path / "model"), options | {"max_request_keep": None})) as engine:
         score, _ = engine.finish(name := engine.add(prompt := prompt_of(2), **{"kvkeep.keep": 1}))

@@ -6,7 +6,7 @@ sliding windows. So parked requests could fill the KV cache, and each wait for e
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from .groups import Group
@@ -25,6 +25,9 @@ class Room:
 
     def __len__(self) -> int:
         return len(self._parked)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._parked)
 
     def fits(self, loaded_tokens: int, tokens: int) -> bool:
         """Whether a prompt of `tokens` may be parked until it can resume after `loaded_tokens`."""

@@ -41,6 +41,7 @@ from .prefill_clock import PrefillClock
 from .prefixes import Prefixes
 from .queue_clock import QueueClock
 from .room import Room
+from .shared_loads import follow, is_following
 from .tracked import Tracked
 from .tracker import Tracker
 
@@ -111,7 +112,7 @@ class Scheduler:
     def loadable_tokens(self, request: Any, local_tokens: int) -> int | None:
         """None while the request should wait."""
         tracked = self._tracker.ask(request, local_tokens)
-        if not self._weights.settled:
+        if not self._weights.settled or is_following(tracked):
             return None
         self._look_up(tracked)
         self._room.leave(request.request_id)
@@ -289,6 +290,9 @@ class Scheduler:
         first, last = local_tokens // chunk_tokens, most_tokens // chunk_tokens
         if not (ends := found.ends[bisect_right(found.ends, first) : bisect_right(found.ends, last)]):
             return 0
+        parked = (self._tracker.requests[request_id] for request_id in self._room)
+        if self._config.cache_config.enable_prefix_caching and follow(tracked, ends[-1], parked, self._groups):
+            return None
         if not self._room.fits(ends[-1] * chunk_tokens, tokens):
             return None
         hit = Prefixes(lookup, found, self._groups, self._weights.workers.values(), first)

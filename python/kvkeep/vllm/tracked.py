@@ -46,6 +46,9 @@ class Tracked:
     load_timeout: float = 0
     #: Where the request will resume if its load succeeds. 0 once it has resumed.
     awaited_tokens: int = 0
+    #: The request for whose load this one waits, and the tokens that vLLM's own cache should then have for it.
+    leader: Tracked | None = field(default=None, repr=False)
+    expected_tokens: int = 0
 
     may_save: bool = True
     #: The workers have looked for NaNs in the blocks up to here.
