@@ -34,15 +34,19 @@ from kvkeep.adapter.costs import GRACE_S
 from kvkeep.adapter.counters import counters
 from kvkeep.adapter.facts import BuiltModelFacts
 from kvkeep.adapter.identity import Keyspace, Unsupported
+from kvkeep.adapter.joined import Joined
+from kvkeep.adapter.pages import Pages, _copy
 from kvkeep.adapter.places import vllm_places
 from kvkeep.adapter.store import Settings, Store
 from kvkeep.adapter.weights import TouchedWeights, digest_files
 from kvkeep.vllm import KvkeepConnector, identity
+from kvkeep.vllm.canary import Canary
 from kvkeep.vllm.cpu_rope import watch_cpu_rope
 from kvkeep.vllm.groups import describe_groups
 from kvkeep.vllm.lookup import Lookup, Lookups
 from kvkeep.vllm.messages import Inspection, Load, Plan, Report, Save, Transfer, Weights
 from kvkeep.vllm.names import Medium, Names
+from kvkeep.vllm.nans import _has_nan
 from kvkeep.vllm.provenance import Provenance
 from kvkeep.vllm.tracked import Tracked
 from kvkeep.vllm.tracker import Tracker
@@ -849,3 +853,46 @@ def test_a_chunk_has_the_name_that_the_last_release_gave_it():
     request = SimpleNamespace(mm_features=[], cache_salt="salt", all_token_ids=list(range(40)), prompt_embeds=None)
     names = Names(SimpleNamespace(num_prefill_lookahead_tokens=0), request, 16, None)
     assert names.of(1).hex().startswith("86f66a3b5b4639e2")
+
+
+def make_layers(dtype, is_scattered):
+    shape = (BLOCKS, 2, 32, 8)
+    layers = [torch.randn(shape).to(dtype) for _ in range(4)]
+    return layers if is_scattered else list(torch.stack(layers))
+
+
+@pytest.mark.parametrize("is_on_gpu", [False, True])
+@pytest.mark.parametrize("is_scattered", [False, True])
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16, torch.float32, torch.float8_e5m2])
+def test_one_scan_finds_a_nan_of_either_sign_in_any_layer(dtype, is_scattered, is_on_gpu):
+    layers = make_layers(dtype, is_scattered)
+    (joined := Joined(layers, BLOCKS)).is_cpu = not is_on_gpu
+    for layer, bits in itertools.product(layers, [-1, 2 ** (8 * dtype.itemsize - 1) - 1]):
+        layer[3, 1, 0, :2] = torch.tensor([torch.inf, -torch.inf])
+        assert not _has_nan(joined, [*range(BLOCKS)])
+        layer[BLOCKS - 1, -1, -1].view(getattr(torch, f"int{8 * dtype.itemsize}"))[-1] = bits
+        assert (_has_nan(joined, [2, BLOCKS - 1]), _has_nan(joined, [*range(BLOCKS - 1)])) == (True, False)
+        layer[BLOCKS - 1] = 0
+
+
+@pytest.mark.parametrize("is_on_gpu", [False, True])
+@pytest.mark.parametrize("is_scattered", [False, True])
+def test_the_canary_dies_with_any_layer(is_scattered, is_on_gpu):
+    canary = Canary(layers := make_layers(torch.float16, is_scattered))
+    for layer in layers:
+        canary.plant(-1)
+        if is_on_gpu:
+            canary._marks._on_host = []
+        assert not canary.has_died()
+        layer.zero_()
+        assert (canary.has_died(), canary.has_moved()) == (True, False)
+
+
+def test_layers_are_found_again_after_their_memory_was_released():
+    layers = make_layers(torch.float32, is_scattered=True)
+    pages, canary, joined = Pages(layers), Canary(layers), Joined(layers, BLOCKS)
+    canary.plant(-1)
+    assert _copy(pages, [1]).any() and not _has_nan(joined, [1])
+    for storage in (layer.untyped_storage() for layer in layers):
+        storage.resize_(2 * storage.nbytes()).fill_(255)
+    assert canary.has_moved() and (_copy(pages, [1]) == 255).all() and _has_nan(joined, [1])

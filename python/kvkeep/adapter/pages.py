@@ -29,15 +29,22 @@ class Pages:
     """Tensors on one device, whose first dimension is the page number.
 
     If other code may empty them at any moment, `is_intact` tells that it has not. A save asks once it has its own copy.
+    Before that it asks `is_readable`, which may be quicker: whether they still have their memory.
     """
 
-    def __init__(self, tensors: Sequence[torch.Tensor], is_intact: Callable[[], bool] | None = None) -> None:
+    def __init__(
+        self,
+        tensors: Sequence[torch.Tensor],
+        is_intact: Callable[[], bool] | None = None,
+        is_readable: Callable[[], bool] | None = None,
+    ) -> None:
         devices = {tensor.device for tensor in tensors}
         if len(devices) != 1 or tensors[0].device.type not in ("cpu", "cuda"):
             names = ", ".join(sorted(map(str, devices)))
             raise Unsupported(f"the KV cache must be on the CPU or on one GPU, not on {names}")
         self.device = tensors[0].device
         self.is_intact = is_intact
+        self.is_readable = is_readable or is_intact or (lambda: True)
         self.count = min(len(tensor) for tensor in tensors)
         self.tensors = _widest_views(tensors)
         self.page_bytes = sum(tensor[0].nbytes for tensor in self.tensors)
@@ -61,9 +68,9 @@ class Pages:
         """What each kernel needs to move these pages to or from the bytes of `staged`: a tensor, an index, and rows."""
         index = torch.tensor(numbers, dtype=torch.int64, device="cpu")
         staged = staged.view(self.tensors[0].dtype)
-        if joined := self.joined:
-            rows = staged.view(-1, *joined.rows.shape[1:])
-            yield joined.rows, joined.index(index).to(self.device, non_blocking=True), rows
+        if self.joined:
+            tensor, index = self.joined.select(index)
+            yield tensor, index.to(self.device, non_blocking=True), staged.view(-1, *tensor.shape[1:])
             return
         index = index.to(self.device, non_blocking=True)
         parts = staged.view(len(numbers), -1).split([tensor[0].numel() for tensor in self.tensors], dim=1)
@@ -158,8 +165,7 @@ class HostMover:
         earlier, size = len(chain) - len(objects), pages.object_bytes(objects)
         batch, saved = max(1, _COPY_BYTES // size), 0
         while runs := objects[saved : saved + batch]:
-            # Memory that has been released can't be read.
-            copies = [_copy(pages, list(run)) for run in runs] if pages.is_intact() else []
+            copies = [_copy(pages, list(run)) for run in runs] if pages.is_readable() else []
             if not pages.may_save(len(objects) - saved) or not copies:
                 break
             end = saved + len(runs)

@@ -90,6 +90,12 @@ class Inspector:
             self._has_lost_cache = True
         return not has_died
 
+    def is_cache_readable(self) -> bool:
+        """Whether the KV cache still has its memory. Only `is_cache_intact`, asked after a read, vouches for it."""
+        if has_moved := self._canary.has_moved():
+            self._has_lost_cache = True
+        return not has_moved
+
     def take_report(self) -> Report:
         report, self._report = self._report, Report()
         report.has_lost_cache |= self._has_lost_cache

@@ -5,6 +5,7 @@ vLLM's start-up handshake is not used: `MultiConnector` forwards only one, and N
 
 from __future__ import annotations
 
+import functools
 from dataclasses import dataclass, field
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorMetadata, KVConnectorWorkerMetadata
@@ -124,5 +125,9 @@ class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
 
 def object_keys(keyspace: Keyspace, shard: Keyspace, group: int, names: list[bytes]) -> list[bytes]:
     """A chunk's name covers the request, `keyspace` the model, and `shard` the worker's part of it."""
-    part = keyspace.narrow(shard=shard.digest, group=group)
-    return [part.key(name) for name in names]
+    return list(map(_part(keyspace, shard, group).key, names))
+
+
+@functools.lru_cache(1024)
+def _part(keyspace: Keyspace, shard: Keyspace, group: int) -> Keyspace:
+    return keyspace.narrow(shard=shard.digest, group=group)

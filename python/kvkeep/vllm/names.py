@@ -51,6 +51,10 @@ class Names:
         """How many chunks can be named from the first `tokens`."""
         return max(0, min(tokens, self._unseen_from) - self._lookahead) // self._chunk_tokens
 
+    def next_end(self, tokens: int) -> int:
+        """`count` does not grow until there are so many tokens."""
+        return tokens + self._chunk_tokens - (tokens - self._lookahead) % self._chunk_tokens
+
     def first(self, chunks: int) -> list[bytes]:
         return [self.of(chunk) for chunk in range(chunks)]
 

@@ -6,6 +6,7 @@ The CPU's kernels for 8 bits store a NaN as the greatest number, so there it sho
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterable
 from typing import Any
 
@@ -13,12 +14,15 @@ import torch
 from vllm import platforms
 
 from ..adapter.errors import never_raises, warn_once
+from ..adapter.joined import Joined, join_alike
 from ..adapter.tensors import peak
 from .engine import layer_specs
 
 _NULL_BLOCK = 0
-#: The most that is gathered at a time, unless one block is larger.
+#: The most that is gathered at a time, unless one layer's block is larger.
 _PIECE_BYTES = 16 << 20
+#: The bits of infinity. Those of a NaN are greater, but for the sign.
+_INFINITY = {torch.bfloat16: 0x7F80, torch.float16: 0x7C00, torch.float32: 0x7F80_0000}
 
 
 class Numbers:
@@ -37,18 +41,20 @@ class Numbers:
             ]
             for group in cache.kv_cache_groups
         ]
+        #: One call then reads a block of all the layers.
+        self._joined = [join_alike((values for values, _ in layers), cache.num_blocks) for layers in self._groups]
 
     @never_raises(False)
     def are_sound(self, group: int, blocks: Iterable[int]) -> bool:
-        index = torch.tensor([block for block in blocks if block != _NULL_BLOCK], dtype=torch.int64, device="cpu")
-        if not (layers := self._groups[group]) or not len(index):
+        numbers = [block for block in blocks if block != _NULL_BLOCK]
+        if not (layers := self._groups[group]) or not numbers:
             return True
+        if not 0 <= min(numbers) <= max(numbers) < len(layers[0][0]):
+            raise IndexError("a block's number is outside the KV cache")
         # A NaN reaches every later layer, while early ones may have outliers of their own.
         last, tokens = layers[-1]
-        index = index.to(last.device)
-        peaks = [peak(it[part]) for it, _ in layers for part in index.split(_PIECE_BYTES // it[0].nbytes + 1)]
-        is_hidden = last.is_cpu and last.element_size() == 1 and any(_is_clipped(last[it], tokens) for it in index)
-        if has_nan := is_hidden or bool(torch.stack(peaks).isnan().any()):
+        is_hidden = last.is_cpu and last.element_size() == 1 and any(_is_clipped(last[it], tokens) for it in numbers)
+        if has_nan := is_hidden or any(_has_nan(joined, numbers) for joined in self._joined[group]):
             warn_once("state that holds a NaN is not saved")
         return not has_nan
 
@@ -57,6 +63,19 @@ class Numbers:
         """Whether what is left in a block on the CPU can't spread. There a layer of 8 bits holds only numbers."""
         layers = (values for values, _ in self._groups[group] if values.element_size() > 1)
         return all(values[block].isfinite().all() for values in layers)
+
+
+def _has_nan(layers: Joined, blocks: list[int]) -> bool:
+    if layers.is_cpu and (infinity := _INFINITY.get(layers.dtype)):
+        # In place and as integers, this takes little longer than reading them, and a third of the time of a gather.
+        size = layers.dtype.itemsize
+        unsigned, negative_infinity = f"u{size}", infinity | 1 << (8 * size - 1)
+        return any(it.max() > infinity or it.view(unsigned).max() > negative_infinity for it in layers.words(blocks))
+    rows, index = layers.select(torch.tensor(blocks, dtype=torch.int64, device="cpu"))
+    # Indexing lacks kernels for 8-bit floats.
+    rows = rows.view(torch.uint8) if layers.dtype.itemsize == 1 else rows
+    parts = index.to(rows.device).split(_PIECE_BYTES // layers.row_bytes + 1)
+    return any(math.isnan(peak(rows.index_select(0, part).view(layers.dtype))) for part in parts)
 
 
 def _as_floats(cache: torch.Tensor, layer: Any) -> torch.Tensor:

@@ -26,7 +26,7 @@ class PrefillClock:
     def step(self, scheduled: Mapping[str, int]) -> None:
         if self._request is not None and (self._request.num_output_tokens or self._request.num_preemptions):
             self.stop(self._request)
-        if self._request is None:
+        if self._request is None and max(scheduled.values(), default=0) >= CHUNK_TOKENS:
             # In a shorter prefill, the fixed cost of a step would pass for the cost of its tokens.
             prefills = (self._scheduler.requests[name] for name, tokens in scheduled.items() if tokens >= CHUNK_TOKENS)
             self._request = next((request for request in prefills if not request.num_preemptions), None)

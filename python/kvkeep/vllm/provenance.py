@@ -108,11 +108,11 @@ class Provenance:
         self._spoil_media(request)
 
     def computes(self, tracked: Tracked, tokens: int, are_media_bidirectional: bool) -> None:
-        """The request has `tokens` in this step."""
+        """The request has `tokens` in this step. There is no need to call it while the request `is_plain`."""
         # A streaming session may have added some.
         if tracked.request.resumable:
             self._spoil_media(tracked.request)
-        if unnamed_input(tracked.request):
+        if unnamed := unnamed_input(tracked.request):
             self.computes_wrongly(tracked)
         end = tracked.request.num_computed_tokens + tokens
         for medium in tracked.names.media if are_media_bidirectional else ():
@@ -120,6 +120,8 @@ class Provenance:
             if medium.start < end < medium.end:
                 self._disown(tracked, medium.start)
         self.note_foreign_block(tracked)
+        may_change = tracked.request.resumable or unnamed or (are_media_bidirectional and tracked.names.media)
+        tracked.is_plain = not may_change and tracked.foreign_block is None
 
     def computes_wrongly(self, tracked: Tracked) -> None:
         """What the request computes in this step is not what vLLM's own caches take it for."""
@@ -179,7 +181,7 @@ class Provenance:
 
     def _disown(self, tracked: Tracked, token: int) -> None:
         """From this token on, the request's state is not what its names say."""
-        tracked.may_save = False
+        tracked.may_save = tracked.is_plain = False
         if tracked.foreign_block is None or token // self._hash_tokens < tracked.foreign_block:
             tracked.foreign_block = token // self._hash_tokens
         self.note_foreign_block(tracked)

@@ -30,6 +30,7 @@ class QueueClock:
 
     def _is_full(self) -> bool:
         scheduler = self._scheduler
-        prefill = sum(max(0, request.num_prompt_tokens - request.num_computed_tokens) for request in scheduler.running)
-        has_no_slot: bool = len(scheduler.running) >= scheduler.max_num_active_reqs
-        return has_no_slot or prefill >= scheduler.max_num_scheduled_tokens
+        if len(scheduler.running) >= scheduler.max_num_active_reqs:
+            return True
+        prefills = [left for it in scheduler.running if (left := it.num_prompt_tokens - it.num_computed_tokens) > 0]
+        return bool(sum(prefills) >= scheduler.max_num_scheduled_tokens)

@@ -43,7 +43,7 @@ class Room:
         self._parked.pop(request_id, None)
 
     def end_step(self, scheduled: Iterable[str]) -> None:
-        for request_id in self._parked.keys() & scheduled:
+        for request_id in self._parked.keys() & scheduled if self._parked else ():
             self.leave(request_id)
         self._has_refused = False
 

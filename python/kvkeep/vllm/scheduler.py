@@ -63,6 +63,7 @@ class Scheduler:
         self._clock = PrefillClock(self._store.costs.computed)
         self._queue = QueueClock()
         self._loading: dict[str, Sizes] = {}
+        self._next_save_tokens: dict[str, int] = {}
         self._events: Events | None = None
         self._plan = Plan()
 
@@ -146,10 +147,8 @@ class Scheduler:
         self._room.end_step(step.num_scheduled_tokens)
         if not self._watch_step(step):
             self._tracker.turn_off("kvkeep has lost track of vLLM's steps")
-        block_state = step.kv_connector_block_state
-        for request_id in {**step.num_scheduled_tokens, **block_state.boundary_state_offloads}:
-            if tracked := self._tracker.requests.get(request_id):
-                self._plan_save(tracked, step.num_scheduled_tokens.get(request_id, 0), block_state)
+        if self._saves_on and self._weights.settled:
+            self._plan_saves(step.num_scheduled_tokens, step.kv_connector_block_state)
         self._plan.inspect = self._tracker.start_inspection(step.num_scheduled_tokens)
         plan, self._plan = self._plan, Plan()
         if self._barrier is not None:
@@ -266,6 +265,7 @@ class Scheduler:
 
     def _forget(self, tracked: Tracked) -> None:
         self._room.leave(tracked.request.request_id)
+        self._next_save_tokens.pop(tracked.request.request_id, None)
         if lookup := tracked.lookup:
             tracked.after_saves(lambda: self._publish(tracked, lookup))
 
@@ -325,11 +325,19 @@ class Scheduler:
         keeps_prefix = len(tables) == 1 and self._groups[0].is_full
         return Load(tracked.keyspace, transfers, tracked.load_timeout, keeps_prefix)
 
+    def _plan_saves(self, scheduled: dict[str, int], block_state: Any) -> None:
+        """This runs for each request of each step, and few of them end a chunk."""
+        requests, next_save = self._tracker.engines_scheduler.requests, self._next_save_tokens.get
+        due = [it for it, tokens in scheduled.items() if requests[it].num_computed_tokens + tokens >= next_save(it, 0)]
+        for name in dict.fromkeys([*due, *block_state.boundary_state_offloads]):
+            if tracked := self._tracker.requests.get(name):
+                if tracked.may_save:
+                    self._plan_save(tracked, scheduled.get(name, 0), block_state)
+                self._next_save_tokens[name] = tracked.next_save_tokens(scheduled.get(name, 0))
+
     @never_raises(None)
     def _plan_save(self, tracked: Tracked, scheduled_tokens: int, block_state: Any) -> None:
         request = tracked.request
-        if not (self._saves_on and tracked.may_save and self._weights.settled):
-            return
         end = tracked.savable_chunks(request.num_computed_tokens + scheduled_tokens)
         states = block_state.boundary_state_offloads.get(request.request_id, ())
         if not (tracked.advance(end, scheduled_tokens) or states) or not self._tracker.may_save(tracked):
@@ -346,7 +354,7 @@ class Scheduler:
             (group, tokens // self._chunk_tokens - 1): [block]
             for group, block, tokens in states
             if self._is_state_of(tracked, block, tokens)
-            and not tracked.is_saved(group, tokens // self._chunk_tokens - 1)
+            and tokens // self._chunk_tokens - 1 not in tracked.saved(group)
         }
         most_blocks = self._holds.spare_blocks if self._store.takes_saves else 0
         transfers = tracked.gather(objects, most_blocks, self._groups, bool(self._store.settings.keep or tracked.keep))

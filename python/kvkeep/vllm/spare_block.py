@@ -20,7 +20,7 @@ class SpareBlock:
 
     def __init__(self, scheduler: Any, manager: Any, place: Callable[[int, bool], object]) -> None:
         self._manager, self._pool, self._place = manager, manager.block_pool, place
-        self._borrower: object = None
+        self.borrower: object = None
         # Other kinds of KV cache may not take their blocks from this pool.
         kinds = {type(group).__name__ for group in manager.coordinator.single_type_managers}
         if kinds <= {*MANAGERS, RING_MANAGER} and self._pool.num_gpu_blocks == len(self._pool.blocks):
@@ -35,8 +35,8 @@ class SpareBlock:
         self._pool.num_gpu_blocks -= 1
 
     def _allocate(self, allocate: Callable[..., Any], request: Any, *args: Any, **kwargs: Any) -> Any:
-        if self._borrower is not None:
-            return allocate(request, *args, **kwargs) if request is self._borrower else None
+        if self.borrower is not None:
+            return allocate(request, *args, **kwargs) if request is self.borrower else None
         if (blocks := allocate(request, *args, **kwargs)) is not None or not self._is_alone(request):
             return blocks
         self._pool.free_block_queue.append(self._pool.blocks[_LAST])
@@ -44,7 +44,7 @@ class SpareBlock:
         if (blocks := allocate(request, *args, **kwargs)) is None:
             self._take()
         else:
-            self._borrower = request
+            self.borrower = request
             self._place(_NULL, True)
         return blocks
 
@@ -54,8 +54,8 @@ class SpareBlock:
 
     def _schedule(self, schedule: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         # After a reset nothing is saved until an inspection, which plants the mark.
-        if self._borrower is not None and not self._pool.get_usage() and self._manager.reset_prefix_cache():
-            self._borrower = None
+        if self.borrower is not None and not self._pool.get_usage() and self._manager.reset_prefix_cache():
+            self.borrower = None
             self._take()
             self._place(_LAST, False)
         return schedule(*args, **kwargs)

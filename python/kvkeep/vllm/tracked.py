@@ -38,6 +38,8 @@ class Tracked:
     external_tokens: int = 0
     #: The position of the first block whose state is not what its tokens name, until vLLM has a hash for it.
     foreign_block: int | None = None
+    #: Its first step has shown that no later one can change where its state comes from.
+    is_plain: bool = False
 
     may_load: bool = True
     #: The load that has been chosen: the chunks after which the request resumes, its bytes and its time.
@@ -92,17 +94,23 @@ class Tracked:
         earlier, self._progress = self._progress, (chunks, self.found is not None)
         return self._progress != earlier or bool(self.put_off_objects)
 
-    def is_saved(self, group: int, chunk: int) -> bool:
+    def next_save_tokens(self, scheduled_tokens: int) -> int:
+        """Until so many are computed there is nothing new to save, but for recurrent states. Ask after `gather`."""
+        if self.may_save and (self.put_off_objects or self.awaited_tokens or not self._progress[1]):
+            return 0
+        return self.names.next_end(min(self.request.num_computed_tokens + scheduled_tokens, self.request.num_tokens))
+
+    def saved(self, group: int) -> set[int]:
         """After a failed load everything is offered again, which heals the store."""
         found = None if self._has_failed_load else self.found
-        return chunk in self._sent[group] or (found is not None and chunk in found.stored[group])
+        return self._sent[group].union(found.stored[group] if found else ())
 
     def unsaved(self, group: Group, chunks: int) -> list[int]:
         """Until the lookup says otherwise, what vLLM's own cache held is taken to be saved."""
         found, prompt = self.found, self.lookup.most if self.lookup else 0
         first, shared = (0, found.attention_chunks) if found else (self.local_tokens // group.chunk_tokens, 0)
-        wanted = (chunk for chunk in range(first, chunks) if group.is_worth_saving(chunk, prompt, shared))
-        return [chunk for chunk in wanted if not self.is_saved(group.number, chunk)]
+        missing = sorted(set(range(first, chunks)) - self.saved(group.number))
+        return [chunk for chunk in missing if group.is_worth_saving(chunk, prompt, shared)]
 
     def gather(
         self, objects: dict[tuple[int, int], list[int]], most_blocks: int, groups: list[Group], keeps: bool = False

@@ -7,6 +7,7 @@ Every request that vLLM runs is on record, also one that stays out of the cache,
 from __future__ import annotations
 
 import functools
+import itertools
 import math
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -58,6 +59,8 @@ class Tracker:
         self._adapters = ServerAdapters()
         self._provenance = Provenance()
         self._admitted: list[Tracked] = []
+        #: The requests for which a step changes nothing here. A full batch's records are too many to visit each time.
+        self._plain: set[str] = set()
         self._is_asked = False
         self._is_cached = True
         if reason := why_not_cached(config) or why_nans_go_unseen(config, has_marks):
@@ -76,11 +79,14 @@ class Tracker:
         self._provenance.bind(manager.block_pool.hash_block_size, block_tokens)
         self._chunk_tokens = chunk_tokens
         self.engines_scheduler = find_caller("SchedulerInterface")
+        unwatched, spare = manager.allocate_slots, None
         if (executor := self._executor) is not None:
-            SpareBlock(self.engines_scheduler, manager, lambda *args: executor.collective_rpc(CANARY_METHOD, args=args))
+            place = functools.partial(executor.collective_rpc, CANARY_METHOD)
+            spare = SpareBlock(self.engines_scheduler, manager, lambda *args: place(args=args))
         evict_uncomputed_at_preemption(self.engines_scheduler, manager)
         watch_for_hopeless_loads(manager, self._forgo_load)
         intercept(manager, "allocate_slots", self._allocate)
+        _spare_running_requests(manager, unwatched, spare)
         intercept(self.engines_scheduler, "_handle_invalid_blocks", self._handle_failed_blocks)
 
     def turn_off(self, reason: str) -> None:
@@ -174,6 +180,7 @@ class Tracker:
 
     def forget(self, tracked: Tracked) -> None:
         del self.requests[tracked.request.request_id]
+        self._plain.discard(tracked.request.request_id)
         self._provenance.note_foreign_block(tracked)
         self._on_forget(tracked)
 
@@ -213,20 +220,22 @@ class Tracker:
         release_stale_reservations(self.engines_scheduler)
         requests = self.engines_scheduler.requests
         is_leaking = self._leaks_adapters and any(requests[name].lora_request for name in scheduled)
-        for request_id, tokens in scheduled.items():
-            if tracked := self.requests.get(request_id):
-                self._provenance.computes(tracked, tokens, self._config.model_config.is_mm_prefix_lm)
-                if is_leaking and not tracked.request.lora_request:
-                    warn_once(
-                        "vLLM's CPU kernels compute the base model wrongly beside a LoRA request, so that is not saved"
-                    )
-                    self._provenance.computes_wrongly(tracked)
+        watched = scheduled if is_leaking else list(itertools.filterfalse(self._plain.__contains__, scheduled))
+        records = [self.requests[request_id] for request_id in watched if request_id in self.requests]
+        for tracked in records:
+            tokens = scheduled[tracked.request.request_id]
+            self._provenance.computes(tracked, tokens, self._config.model_config.is_mm_prefix_lm)
+            if is_leaking and not tracked.request.lora_request:
+                warn_once("vLLM's CPU kernels compute the base model wrongly beside a LoRA request, so it is not saved")
+                self._provenance.computes_wrongly(tracked)
         # These come last, as their hits in vLLM's own cache may be on blocks that this very step fills.
         admitted, self._admitted = self._admitted, []
         for new in admitted:
             if not self._note_admission(new):
                 new.may_save = False
                 self._provenance.admit_unknown(new.request)
+        for tracked in records:
+            (self._plain.add if tracked.is_plain else self._plain.discard)(tracked.request.request_id)
         return True
 
     @never_raises(False)
@@ -246,3 +255,15 @@ class Tracker:
         if not leaves_cache_alone(method):
             self._provenance.cache_lost(self.requests.values())
         return call(method, *args, **kwargs)
+
+
+def _spare_running_requests(manager: Any, unwatched: Callable[..., Any], spare: SpareBlock | None) -> None:
+    """vLLM allocates for each of them in each step. The wrappers of that call matter to them only if it fails."""
+    watched, running = manager.allocate_slots, RequestStatus.RUNNING
+
+    def allocate_slots(request: Any, *args: Any, **kwargs: Any) -> Any:
+        is_usual = request.status is running and (spare is None or spare.borrower is None)
+        blocks = unwatched(request, *args, **kwargs) if is_usual else None
+        return watched(request, *args, **kwargs) if blocks is None else blocks
+
+    manager.allocate_slots = allocate_slots

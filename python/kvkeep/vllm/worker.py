@@ -10,7 +10,7 @@ import math
 import time
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import replace
-from typing import Any
+from typing import Any, TypeAlias
 
 import torch
 
@@ -33,6 +33,8 @@ _SAVE_THREADS = 4
 
 #: Transfers under way. Each gives how many of its leading objects were moved.
 _Moves = list[tuple[Transfer, Future[int]]]
+#: From `Pages.written`.
+_Event: TypeAlias = torch.cuda.Event | None
 
 
 class Worker:
@@ -63,7 +65,9 @@ class Worker:
                 continue
             block_tokens[number] = next(iter(specs.values())).block_size * context_shards(self._config, group)
             layers = stack_layers([tensors[name] for name in specs], self._cache.num_blocks)
-            pages = self._pages[number] = Pages(layers, self._inspector.is_cache_intact)
+            pages = self._pages[number] = Pages(
+                layers, self._inspector.is_cache_intact, self._inspector.is_cache_readable
+            )
             if pages.page_bytes > sum(spec.page_size_bytes for spec in specs.values()):
                 raise Unsupported("the KV tensors hold more blocks than vLLM's configuration says")
         sizes = (spec.block_size for group in self._cache.kv_cache_groups for spec in layer_specs(group).values())
@@ -155,32 +159,33 @@ class Worker:
             self._saves[number] = []
 
     def _start(self, keyspace: Keyspace, transfers: list[Transfer], timeout: float, *, saving: bool) -> _Moves:
-        threads = self._save_threads if saving else self._load_threads
+        threads, move = (self._save_threads, self._save) if saving else (self._load_threads, self._load)
         deadline = time.monotonic() + timeout
-
-        @never_raises(0)
-        def run(transfer: Transfer, pages: Pages, after: torch.cuda.Event | None) -> int:
-            keys = object_keys(keyspace, self._inspector.shards[transfer.group], transfer.group, transfer.names)
-            if saving and not self._is_sound(transfer, after):
-                counters.add(dropped_saves=len(transfer.blocks))
-                return 0
-            if saving:
-                return self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.options)
-            return self._mover.load(keys, pages, transfer.blocks, after, deadline)
-
         return [
-            (transfer, threads.submit(run, transfer, pages, pages.written()))
+            (transfer, threads.submit(move, keyspace, transfer, pages, pages.written(), deadline))
             for transfer in transfers
             if (pages := self._pages.get(transfer.group))
         ]
 
+    @never_raises(0)
+    def _load(self, keyspace: Keyspace, transfer: Transfer, pages: Pages, after: _Event, deadline: float) -> int:
+        keys = object_keys(keyspace, self._inspector.shards[transfer.group], transfer.group, transfer.names)
+        return self._mover.load(keys, pages, transfer.blocks, after, deadline)
+
+    @never_raises(0)
+    def _save(self, keyspace: Keyspace, transfer: Transfer, pages: Pages, after: _Event, deadline: float) -> int:
+        if not self._is_sound(transfer, after):
+            counters.add(dropped_saves=len(transfer.blocks))
+            return 0
+        keys = object_keys(keyspace, self._inspector.shards[transfer.group], transfer.group, transfer.names)
+        return self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.options)
+
     @never_raises(False)
-    def _is_sound(self, transfer: Transfer, after: torch.cuda.Event | None) -> bool:
+    def _is_sound(self, transfer: Transfer, after: _Event) -> bool:
         if after is not None:
             after.synchronize()
         blocks = (block for run in transfer.blocks for block in run)
-        # Memory that has been released can't be read.
-        return self._inspector.is_cache_intact() and self._inspector.numbers.are_sound(transfer.group, blocks)
+        return self._inspector.is_cache_readable() and self._inspector.numbers.are_sound(transfer.group, blocks)
 
 
 def _have_ended(moves: _Moves) -> bool:
