@@ -4,10 +4,12 @@
 //! its [`Effect`]s in order. It moves each chunk of a body through [`chunks`].
 
 mod call;
+mod chain_ends;
 pub mod chunks;
 mod context;
 mod effect;
 pub mod encryption;
+mod group;
 mod intake;
 mod keep;
 mod load;
