@@ -220,6 +220,7 @@ impl World {
             | Call::LocatePrefix { keys }
             | Call::Prefetch { keys }
             | Call::Get { keys, .. }
+            | Call::Choose { keys }
             | Call::Remove { keys } => keys.clone(),
             Call::Put { keys, sizes, .. } => keys[keys.len() - sizes.len()..].to_vec(),
             Call::ReadPrefix { locations, .. } => locations.iter().map(|location| location.key).collect(),
@@ -380,6 +381,7 @@ impl World {
         let answers = match outcome {
             Outcome::Answers(answers) => answers,
             Outcome::Identified(found) => return self.read_part(host, &pending, found),
+            Outcome::Chosen(_) => return,
             Outcome::Located(location) => {
                 self.oracle.check_hit(pending.names[0], pending.began, Some(location.object));
                 client.locations.insert(0, location);
