@@ -13,7 +13,7 @@ C = TypeVar("C")
 
 @dataclass(frozen=True, slots=True)
 class Choice(Generic[C]):
-    """Two clients of one group each, or in a `Completion` their groups' numbers. With one group, the counts are `None`."""
+    """Two clients of one group each, or in a `Completion` their numbers. With one group, the counts are `None`."""
 
     source: C
     """The group to load from."""

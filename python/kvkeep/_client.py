@@ -117,7 +117,7 @@ class Client:
 
     @property
     def group(self) -> int:
-        """The group that its loads and saves go to. The number means the same in every process with this cluster file."""
+        """The group that its loads and saves go to. It means the same in every process with this cluster file."""
         return self._native.group()
 
     @property

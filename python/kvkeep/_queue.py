@@ -16,7 +16,18 @@ from kvkeep import _native
 from kvkeep._arguments import ready
 from kvkeep._choice import Choice, to_choice
 from kvkeep._errors import ClosedError, Error
-from kvkeep._types import Buffer, Key, RawAnswer, RawChoice, Request, Status, leading_hits, statuses, to_origins, to_results
+from kvkeep._types import (
+    Buffer,
+    Key,
+    RawAnswer,
+    RawChoice,
+    Request,
+    Status,
+    leading_hits,
+    statuses,
+    to_origins,
+    to_results,
+)
 
 _SIGNAL_PERIOD_S = 0.1
 
@@ -146,16 +157,32 @@ class Queue:
         group: int | None = None,
     ) -> int:
         return self._submit(
-            Request("save_prefix", keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep, beside=beside, group=group)
+            Request(
+                "save_prefix",
+                keys,
+                buffers,
+                timeout,
+                copies,
+                ttl,
+                pin,
+                skipped=skipped,
+                keep=keep,
+                beside=beside,
+                group=group,
+            )
         )
 
     def submit_exists(self, keys: Sequence[Key], *, timeout: float | None = None, group: int | None = None) -> int:
         return self._submit(Request("exists", keys, (), timeout, group=group))
 
-    def submit_match_prefix(self, keys: Sequence[Key], *, timeout: float | None = None, group: int | None = None) -> int:
+    def submit_match_prefix(
+        self, keys: Sequence[Key], *, timeout: float | None = None, group: int | None = None
+    ) -> int:
         return self._submit(Request("match_prefix", keys, (), timeout, group=group))
 
-    def submit_origins(self, keys: Sequence[Key], *, prefix: bool = False, timeout: float | None = None, group: int | None = None) -> int:
+    def submit_origins(
+        self, keys: Sequence[Key], *, prefix: bool = False, timeout: float | None = None, group: int | None = None
+    ) -> int:
         return self._submit(Request("prefix_origins" if prefix else "origins", keys, (), timeout, group=group))
 
     def submit_prefetch(self, keys: Sequence[Key], *, timeout: float | None = None, group: int | None = None) -> int:

@@ -73,7 +73,7 @@ pub struct GetArgs {
 
 impl KeyArgs {
     fn client(&self) -> anyhow::Result<Client> {
-        let mut config = Config::from_list(self.connect.masters()?, &self.tenant);
+        let mut config = Config::from_list(self.connect.groups()?, &self.tenant);
         config.credentials = self.connect.security.credentials.clone();
         config.encrypt = self.encrypt;
         Ok(Client::new(config)?.with_timeout(self.timeout))

@@ -130,7 +130,7 @@ pub fn run(args: &Args) -> Result<Report> {
     let masters = args.connect.masters()?;
     let connect = |tenant| {
         let credentials = args.connect.security.credentials.clone();
-        Client::new(Config { timeout: TIMEOUT, credentials, ..Config::from_list(masters.clone(), tenant) })
+        Client::new(Config { timeout: TIMEOUT, credentials, ..Config::from_list(masters.clone().into(), tenant) })
     };
     let (reader, writer, keys) = (connect(&args.tenant)?, connect(&args.put_tenant)?, Keys(rand::random()));
     let stored = Vec::from_iter(0..STORED);

@@ -115,7 +115,7 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 fn connect(args: &Args, tenant: usize) -> Result<Client> {
-    let mut config = Config::from_list(args.connect.masters()?, &args.tenants[tenant]);
+    let mut config = Config::from_list(args.connect.groups()?, &args.tenants[tenant]);
     config.timeout = TIMEOUT;
     config.encrypt = args.encrypt;
     config.rack = args.rack.clone();

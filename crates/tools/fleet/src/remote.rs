@@ -133,7 +133,7 @@ pub fn load(args: LoadArgs) -> Result<()> {
             listen: args.listen.clone(),
             ..Disk::new(dir.join(format!("{}-{client}.disk", args.worker)), args.lend_size)
         }),
-        ..Config::from_list(masters.clone(), &args.tenant)
+        ..Config::from_list(masters.clone().into(), &args.tenant)
     };
     let ledger = Ledger::read(&args.ledger, Names { worker: args.worker, turns: args.turns })?;
     let mut worker = Worker::new((0..args.clients).map(config).collect(), ledger)?;
