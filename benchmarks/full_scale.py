@@ -13,7 +13,8 @@ machine, with the same flags but for --host, and let it end everywhere before th
     stop
 
 `report` then adds up the files that each machine left in --out. Keep the cluster until it shows nothing lost.
-It also shows what the busiest machines used, to tell the rig's limits from kvkeep's.
+It also shows where the machines' time went, to tell the rig's limits from kvkeep's. Three figures with slashes are what half of the
+machines stayed within, what 90% did, and the last.
 
 Tiny blocks lie on only two nodes a prefix. For the fleet's 20, pass --kvkeep the build of benchmarks/build_wide.sh.
 """
@@ -30,8 +31,12 @@ import threading
 import time
 from contextlib import suppress
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 from typing import Any
+
+import machine_time
+from machine_time import sleep_until, spread
 
 
 @dataclass
@@ -40,17 +45,24 @@ class Traffic:
     puts: int
     flags: str = ""
     blocks_to_a_record: int = 1
+    lookups: int = 0
 
 
 TRAFFIC = {
     "peak": Traffic(300_000, 80_000),
     "two-copies": Traffic(300_000, 80_000, "--copies 2"),
     "agents": Traffic(3_700_000, 156_000, "--turns 68", 32),
+    # One group of eight. It hears of every prompt, and carries an eighth of them.
+    "slice": Traffic(37_500, 10_000, lookups=300_000),
 }
-# What is killed or frozen for the middle third of a step. A wave's nodes start again at once.
+# What is killed or frozen for the middle third of a step. A wave kills the primary and half of the nodes, which start again
+# at once. A spread wave takes those nodes one after another, over that third.
 # "rack" is the last one, which has no master unless racks are few.
-STEPS = ["quiet", "wave"] + [f"{how}{what}" for how in ["kill", "freeze"] for what in ["", "-rack", "-primarys-rack"]]
+STEPS = ["quiet", "wave", "spread-wave"]
+STEPS += [f"{how}{what}" for how in ["kill", "freeze"] for what in ["", "-rack", "-primarys-rack"]]
 WARM_UP_S = 5
+# A rig whose quiet steps are less on time than this can't say what a fault costs.
+QUIET_ON_TIME = 0.995
 
 
 @dataclass
@@ -60,6 +72,8 @@ class Server:
     flags: str
     rack: int
     is_in_wave: bool = False
+    # From 0 to 1.
+    turn: float = 0
 
     def signal(self, number: int) -> None:
         with suppress(FileNotFoundError, ProcessLookupError):
@@ -67,34 +81,6 @@ class Server:
             # The number may have gone to another process since.
             if str(self.folder) in Path(f"/proc/{pid}/cmdline").read_text():
                 os.kill(pid, number)
-
-
-def sleep_until(unix_s: float) -> None:
-    time.sleep(max(0, unix_s - time.time()))
-
-
-def counters() -> dict[str, float]:
-    """This machine's, since it started. A second in which all of its cores are busy adds 100 to "cpu_percent"."""
-    ticks = [int(word) / (os.cpu_count() or 1) for word in Path("/proc/stat").read_text().split()[1:9]]
-    names, values = (line.split()[1:] for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line)
-    tcp = dict(zip(names, map(int, values), strict=True))
-    return {
-        "cpu_percent": sum(ticks) - ticks[3] - ticks[4],
-        "stolen_percent": ticks[7],
-        "packets": tcp["InSegs"] + tcp["OutSegs"],
-        "resent": tcp["RetransSegs"],
-        "dials": tcp["ActiveOpens"] + tcp["PassiveOpens"],
-    }
-
-
-def record_usage(seconds: range, usage: list[dict[str, float]]) -> None:
-    sleep_until(seconds.start)
-    before = counters()
-    for second in seconds:
-        sleep_until(second + 1)
-        after = counters()
-        usage.append({key: round(after[key] - before[key]) for key in after})
-        before = after
 
 
 class Machine:
@@ -119,7 +105,8 @@ class Machine:
         options, folder = self.options, self.options.dir / f"node-{number}"
         flags = f"node --disk {folder}/disk --disk-size {options.disk_size} --host host-{number}"
         place, rack = divmod(number, options.racks)
-        return Server(folder, f"{options.host}:{options.port + 10 + number}", flags, rack, (place + rack) % 2 == 0)
+        address = f"{options.host}:{options.port + 10 + number}"
+        return Server(folder, address, flags, rack, (place + rack) % 2 == 0, number / options.nodes)
 
     def kvkeep(self, words: str, log: str, **how: Any) -> subprocess.Popen[bytes]:
         with (self.options.out / f"{log}.log").open("a") as errors:
@@ -189,18 +176,19 @@ class Machine:
         share = options.load / self.all_workers
         flags = (
             f"--clients {options.clients // self.all_workers} --gets {rates.gets * share} --puts {rates.puts * share}"
-            f" --steps {','.join('1' * len(options.steps))} --duration {options.step_seconds}s"
+            f" --lookups {rates.lookups * share} --steps {','.join('1' * len(options.steps))} --duration {options.step_seconds}s"
             f" --warmup {WARM_UP_S}s --start-at {options.start_at}"
         )
         workers = self.begin_workers(options.traffic, str(options.start_at), flags)
         seconds = range(options.start_at, options.start_at + len(options.steps) * options.step_seconds)
         roles = {"masters": self.masters, "nodes": self.nodes, "clients": workers}
         usage: Any = {"role": "+".join(role for role in roles if roles[role]), "steps": options.steps, "seconds": []}
-        recorder = threading.Thread(target=record_usage, args=(seconds, usage["seconds"]), daemon=True)
+        recorder = threading.Thread(target=machine_time.record, args=(seconds, usage["seconds"]), daemon=True)
         recorder.start()
-        for step, begins in zip(options.steps, seconds[:: options.step_seconds], strict=True):
-            self.play(step, begins)
+        beginnings = seconds[:: options.step_seconds]
+        restarts = [self.play(step, begins) for step, begins in zip(options.steps, beginnings, strict=True)]
         recorder.join()
+        usage["restarts"] = [[self.phases_of(node, killed) for node, killed in step] for step in restarts]
         (options.out / f"{options.traffic}-{options.start_at}.{options.host}.usage").write_text(json.dumps(usage))
         self.finish(workers)
 
@@ -212,21 +200,39 @@ class Machine:
         primary = self.status()["primary"] if self.masters and step != "quiet" else None
         return [master for master in self.masters if master.address == primary]
 
-    def play(self, step: str, begins: float) -> None:
+    def phases_of(self, node: Server, killed: float) -> dict[str, float]:
+        """Milliseconds from a node's kill until each phase of its start ended, by its log."""
+        lines = (self.options.out / f"{node.folder.name}.log").read_text().splitlines()
+        phases = {}
+        for phase, words in {"index read": "read the disk's index", "open": " open "}.items():
+            times = (datetime.fromisoformat(line.split()[0]).timestamp() for line in lines if words in line)
+            phases[phase] = next((1000 * (at - killed) for at in times if at > killed), float("inf"))
+        return phases
+
+    def play(self, step: str, begins: float) -> list[tuple[Server, float]]:
+        """Gives the nodes of a wave, and when each was killed."""
         third, freezes = self.options.step_seconds / 3, step.startswith("freeze")
         sleep_until(begins + third / 2)
-        victims, wave = self.victims(step), [node for node in self.nodes if step == "wave" and node.is_in_wave]
+        victims, wave = self.victims(step), [node for node in self.nodes if "wave" in step and node.is_in_wave]
         sleep_until(begins + third)
-        for server in victims + wave:
+        for server in victims:
             server.signal(signal.SIGSTOP if freezes else signal.SIGKILL)
-        for node in wave:
-            self.launch(node)
+        restarts = []
+        for nodes in [[node] for node in wave] if step == "spread-wave" else [wave]:
+            if step == "spread-wave":
+                sleep_until(begins + third * (1 + nodes[0].turn))
+            for node in nodes:
+                restarts.append((node, time.time()))
+                node.signal(signal.SIGKILL)
+            for node in nodes:
+                self.launch(node)
         sleep_until(begins + 2 * third)
         for server in victims:
             if freezes:
                 server.signal(signal.SIGCONT)
             else:
                 self.launch(server)
+        return restarts
 
     def report(self) -> None:
         files = sorted(self.options.out.rglob("*.*.json"))
@@ -249,13 +255,19 @@ def report_steps(merged: dict[str, Any], machines: list[Any]) -> None:
         prefix = f"step_{number + 1}_"
         figures = {key.removeprefix(prefix): value for key, value in merged.items() if key.startswith(prefix)}
         print(
-            "  {}: gets {on_time_share:.1%} on time, worst second {worst_second:.0%}, {on_time_gets_per_s:.0f}/s; "
-            "puts {put_on_time_share:.1%}, slowest {put_max_ms:.0f} ms, {puts_per_s:.0f}/s".format(step, **figures)
+            "  {}: gets {on_time_share:.1%} on time, worst second {worst_second:.0%}, {on_time_gets_per_s:.0f}/s, "
+            "median {get_p50_ms:.1f} ms, p99 {get_p99_ms:.0f}; puts {put_on_time_share:.1%}, {puts_per_s:.0f}/s, "
+            "median {put_p50_ms:.1f} ms, p99 {put_p99_ms:.0f}, slowest {put_max_ms:.0f}".format(step, **figures)
         )
+        if step == "quiet" and figures["on_time_share"] < QUIET_ON_TIME:
+            print(f"    under {QUIET_ON_TIME:.1%} with no fault, so this rig is too small to say what a fault costs")
+        restarts = [restart for machine in machines for restart in machine["restarts"][number]]
+        for phase in restarts[0] if restarts else []:
+            print(f"    ms from a node's kill until {phase}: {spread(restart[phase] for restart in restarts)}")
         for role in sorted({machine["role"] for machine in machines}):
             own = [machine["seconds"][number * length :][:length] for machine in machines if machine["role"] == role]
-            most = {key: max(second[key] for seconds in own for second in seconds) for key in own[0][0]}
-            print(f"    most in a second on a machine of {role}:", ", ".join(f"{key} {most[key]}" for key in most))
+            for line in machine_time.describe(own):
+                print(f"    {role}, {line}")
 
 
 def rehearse(options: argparse.Namespace) -> None:
