@@ -13,8 +13,8 @@ machine, with the same flags but for --host, and let it end everywhere before th
     stop
 
 `report` then adds up the files that each machine left in --out. Keep the cluster until it shows nothing lost.
-It also shows where the machines' time went, to tell the rig's limits from kvkeep's. Three figures with slashes are what half of the
-machines stayed within, what 90% did, and the last.
+It also shows where the machines' time went, to tell the rig's limits from kvkeep's. Three figures with slashes
+are what half of the machines stayed within, what 90% did, and the last.
 
 Tiny blocks lie on only two nodes a prefix. For the fleet's 20, pass --kvkeep the build of benchmarks/build_wide.sh.
 """
@@ -55,8 +55,8 @@ TRAFFIC = {
     # One group of eight. It hears of every prompt, and carries an eighth of them.
     "slice": Traffic(37_500, 10_000, lookups=300_000),
 }
-# What is killed or frozen for the middle third of a step. A wave kills the primary and half of the nodes, which start again
-# at once. A spread wave takes those nodes one after another, over that third.
+# What is killed or frozen for the middle third of a step. A wave kills the primary and half of the nodes, which start
+# again at once. A spread wave takes those nodes one after another, over that third.
 # "rack" is the last one, which has no master unless racks are few.
 STEPS = ["quiet", "wave", "spread-wave"]
 STEPS += [f"{how}{what}" for how in ["kill", "freeze"] for what in ["", "-rack", "-primarys-rack"]]
@@ -176,8 +176,8 @@ class Machine:
         share = options.load / self.all_workers
         flags = (
             f"--clients {options.clients // self.all_workers} --gets {rates.gets * share} --puts {rates.puts * share}"
-            f" --lookups {rates.lookups * share} --steps {','.join('1' * len(options.steps))} --duration {options.step_seconds}s"
-            f" --warmup {WARM_UP_S}s --start-at {options.start_at}"
+            f" --lookups {rates.lookups * share} --steps {','.join('1' * len(options.steps))}"
+            f" --duration {options.step_seconds}s --warmup {WARM_UP_S}s --start-at {options.start_at}"
         )
         workers = self.begin_workers(options.traffic, str(options.start_at), flags)
         seconds = range(options.start_at, options.start_at + len(options.steps) * options.step_seconds)

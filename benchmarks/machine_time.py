@@ -7,8 +7,8 @@ from contextlib import suppress
 from pathlib import Path
 
 Second = dict[str, float]
-# In percent of all of a machine's cores. "computing" is kvkeep's own code. "sending" is all other work, which is the kernel's and
-# that of any tunnel. "stolen" went to a virtual machine's host.
+# In percent of all of a machine's cores. "computing" is kvkeep's own code. "sending" is all other work, which is the
+# kernel's and that of any tunnel. "stolen" went to a virtual machine's host.
 SHARES = ["computing", "sending", "on_disk", "stolen", "waiting"]
 
 
