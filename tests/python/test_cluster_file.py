@@ -33,7 +33,7 @@ def test_the_file_and_its_line_lead_to_the_cluster_and_another_id_does_not(tmp_p
         ("/nonexistent/cluster", "missing or empty"),
         ("/", "not a file"),
         ("etc/cluster", "absolute path"),
-        (f"{'a' * 32}@127.0.0.1:1;{'b' * 32}@127.0.0.1:2", "2 groups"),
+        (f"{'a' * 32}@127.0.0.1:1;{'a' * 32}@127.0.0.1:2", "same"),
     ],
 )
 def test_masters_that_name_no_one_cluster_are_refused_at_once(masters, named):

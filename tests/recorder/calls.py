@@ -39,7 +39,7 @@ def trouble(promise, what):
 
 def connect(space):
     tenant, lends = space.rstrip("+"), cfg.get("disk") and space == cfg["lends"]
-    lend = dict(disk=cfg["disk"], disk_size=cfg["disk_size"]) if lends else {}
+    lend = dict(disk=cfg["disk"], disk_size=cfg["disk_size"], disk_group=cfg.get("disk_group", 0)) if lends else {}
     local = dict(local_cache=cfg["cache"], local_cache_size=cfg["cache_size"]) if cfg.get("cache") else {}
     return kvkeep.Client(
         cfg["masters"],

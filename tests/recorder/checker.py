@@ -19,6 +19,8 @@ Op = collections.namedtuple(
     defaults=(None, 1.0, None, None, None, False, None, None),
 )
 Record = collections.namedtuple("Record", "keys calls stalls troubles counts")
+#: With several groups, a remove has an op for each. One that was `REMOVED` is `CLEARED` in all that its worker listed, since only
+#: some may have held the key, and is `UNLISTED` in the others.
 PUTS, BODIES, REFUSED = ("put", "save"), ("get", "load", "part", "held"), ("EXISTS", "BUSY", "DECLINED", "SHED")
 PATIENT = 5.0
 PROMISES = {
@@ -78,6 +80,7 @@ PROMISES = {
     "run size": "P194 P201",
     "block count": "P9 P196 P205",
     "room leaks": "P36 P37 P167 P212",
+    "choice": "docs/groups.md",
 }
 
 
@@ -283,7 +286,9 @@ def check_key(name, ops, world, checked):
             false.add(op)
             yield "false miss", op, ("a later read hit", puts[longest[at - 1][2]])
     emptied = [
-        op._replace(version=None) for op in misses + [op for op in removes if op.status == "REMOVED"] if op not in false
+        op._replace(version=None)
+        for op in misses + [op for op in removes if op.status in ("REMOVED", "CLEARED")]
+        if op not in false
     ]
     proof, next_stored, gone = first_after(stored + hits + emptied), first_after(stored), {}
     for version, op in puts.items():
@@ -358,7 +363,7 @@ def check_key(name, ops, world, checked):
     removing = meets(
         (op.start, op.end + 40 * (op.kind == "purge" and op.status != "REMOVED"))
         for op in removes
-        if op.status != "MISS"
+        if op.status not in ("MISS", "UNLISTED")
     )
     replacing = meets((op.start, min(known[version], op.end + 3)) for version, op in puts.items())
     grants = [op for op in ops if op.status in ("SAVED", "EXISTS", "COVERED") and (op.keep or op.pin)]
@@ -627,7 +632,8 @@ def check_calls(record, world, checked):
             continue
         if failed and is_slow and (is_overload(failed) or op.kind in PUTS and mode == "full"):
             continue
-        if failed and world.has_left(name, failed):
+        # A worker checks for itself that it lists the groups of its file.
+        if failed and (world.has_left(name, failed) or mode == "groups" and "no such group" in (failed.note or "")):
             continue
         op = op._replace(start=start)
         if within(facts["calm"], op):
@@ -738,6 +744,15 @@ def check_racks(record, world, checked):
                     yield "one rack", start, f"{stem} is partly there for {who}"
 
 
+def check_choices(record, world, checked):
+    """While all is calm, a choice finds a conversation's last turn. A busy machine makes a group late now and then."""
+    choices = [ops[0] for _, ops in record.calls if ops and ops[0].kind == "choose" and world.is_calm(ops[0])]
+    short = [op for op in choices if op.status == "SHORT"]
+    checked["choice"], checked["short choices"] = len(choices), len(short)
+    if len(short) * 10 > len(choices):
+        yield "choice", short[0].start, f"{len(short)} of {len(choices)} choices missed the last turn"
+
+
 def overlapping(rows):
     rows = sorted((row["namespace"], row["offset"], row["length"], row["object"]) for row in rows)
     return [(a, b) for a, b in zip(rows, rows[1:]) if a[0] == b[0] and a[1] + a[2] > b[1]]
@@ -751,6 +766,7 @@ def check(record, facts):
         + list(check_polls(world, checked))
         + list(check_racks(record, world, checked))
         + list(check_chains(record, world, checked))
+        + list(check_choices(record, world, checked))
     )
     found += [
         (rule, op.start, (name, op, why))

@@ -80,6 +80,16 @@ def run():
         (None, "hold/kept", [put(0, 1, keep=4), hit(2, 1), miss(6)], {}),
         (None, "hold/kept", [put(0, 1, keep=9), remove(2), miss(4)], {}),
         (None, "hold/kept", [put(0, 1, "DECLINED", keep=9, note="x"), hit(2, 1), miss(4)], {}),
+        (
+            None,
+            "keep@1/hot",
+            [remove(0, "CLEARED"), put(2, 1), remove(4, "UNLISTED"), hit(6, 1), remove(8, "CLEARED"), miss(10)],
+            {},
+        ),
+        ("stale", "keep@1/hot", base + [remove(4, "CLEARED"), hit(6, 1)], {}),
+        ("lost", "keep@1+/hot", base + [remove(4, "UNLISTED"), miss(6)], {}),
+        ("stale", "other@2/hot", base + [hit(6, 1)], {"purges": [(4, 5, "REMOVED")]}),
+        ("choice", "keep/keptpack2", [op("choose", 4, "SHORT")], calm),
         ("keep", "hold/kept", [put(0, 1, keep=9), miss(4)], {}),
         ("keep", "hold+/keptpack", base + [op("cover", 4, "COVERED", keep=9), miss(6, "exists")], {}),
         ("keep", "hold/kept", [put(0, 1, keep=9), put(2, 2), miss(4)], fault("kill", "node")),
@@ -183,6 +193,7 @@ def run():
         "a byte past the object": (joined(good, good[:1] * 0), size),
         "two values mixed": (half(values.value(name, 8)), None),
         "the other key space's value": (values.value("keep+" + name[4:], 7), size),
+        "another group's value": (values.value(values.in_group(name, 1), 7), size),
         "another tenant's block": (half(values.value("other/big/0", 7)), None),
         "one stray byte": (joined(values.marked(size - 1), good[-1:] ^ 1), None),
     }
@@ -280,6 +291,16 @@ def doctor(record, facts):
         name, [ops[0], ops[-1]._replace(kind="get", status="MISS", version=None, second=None)], facts
     )
     caught["a needless BUSY"] = "busy" in rules(name, [ops[0]._replace(status="BUSY")], facts)
+    if further := [it for it in record.keys if it.startswith("keep@")]:
+        caught["a remove that missed a group"] = any(
+            "stale"
+            in rules(
+                name,
+                [op._replace(status="CLEARED") if op.status == "UNLISTED" else op for op in record.keys[name]],
+                facts,
+            )
+            for name in further
+        )
     for name, ops in record.keys.items():
         looks = (
             b

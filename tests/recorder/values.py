@@ -82,7 +82,12 @@ def family(name):
 
 def tenant_of(name):
     """A name's first part is its tenant, with a "+" in the key space of the clients that encrypt."""
-    return name.split("/")[0].rstrip("+")
+    return name.split("/")[0].rstrip("+").partition("@")[0]
+
+
+def in_group(name, group):
+    """The same key in another group than the first, as in "keep@2+/hot/1"."""
+    return name.replace(tenant_of(name), f"{tenant_of(name)}@{group}", 1) if group else name
 
 
 def make_pools(path):

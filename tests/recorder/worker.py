@@ -1,6 +1,7 @@
 """One worker process. It runs a load, or one of the tasks that begin and end a run."""
 
 import collections
+import importlib
 import itertools
 import json
 import os
@@ -10,13 +11,12 @@ import threading
 import time
 import traceback
 
-import load_mixed
-import load_shares
 from calls import PATIENT, cfg, clients, connect, get, now, put, returned, savers, trouble, under_way, write
-from values import family, is_clean, key_of
+from values import family, in_group, is_clean, key_of
 
 import kvkeep
 
+LOAD = importlib.import_module({"shares": "load_shares", "groups": "load_groups"}.get(cfg["mode"], "load_mixed"))
 UNUSED = ["still+", *["keep+", "hold+", "other+"] * (cfg["mode"] == "shares")]
 
 
@@ -73,15 +73,17 @@ def main():
     except kvkeep.Error as error:
         trouble("P79", f"the constructor raised {error!r}")
         raise
+    for space, group in itertools.product(list(clients), range(1, cfg.get("groups", 1))):
+        clients[in_group(space, group)] = clients[space].in_group(group)
     if "fill" in cfg and cfg["mode"] == "shares":
-        return load_shares.fill()
+        return LOAD.fill()
     if "fill" in cfg:
         return [put([f"still/fixed/{at}"], PATIENT) for at in range(50)]
     for task in (sweep, census, refill):
         if task.__name__ in cfg:
             return task()
     savers.update((tenant, kvkeep.BackgroundSaver(client, max_saves=3)) for tenant, client in clients.items())
-    steps = (load_shares if cfg["mode"] == "shares" else load_mixed).STEPS
+    steps = LOAD.STEPS
     for number, step in enumerate(steps):
         threading.Thread(target=loop, args=(step, number), daemon=True).start()
     threading.Thread(target=recheck, daemon=True).start()
@@ -93,7 +95,7 @@ def main():
             under_way.update({number: since + now() - last for number, since in under_way.items()})
         last = now()
         for number, since in list(under_way.items()):
-            if steps[number] is not load_mixed.awaited and now() - since > 30:
+            if steps[number].__name__ != "awaited" and now() - since > 30:
                 under_way[number] = float("inf")
                 trouble(
                     "P78",
