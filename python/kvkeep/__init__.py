@@ -19,6 +19,7 @@ from kvkeep._errors import (
     RefusedError,
     ResourceError,
 )
+from kvkeep._load import Load
 from kvkeep._native import MAX_KEY_BYTES, MAX_OBJECT_BYTES, Location, Prefix, Span, __commit__, __version__
 from kvkeep._queue import Completion, Queue
 from kvkeep._types import Buffer, Key, Origin, Result, Status, last_cause
@@ -43,6 +44,7 @@ __all__ = [
     "InvalidBufferError",
     "InvalidKeyError",
     "Key",
+    "Load",
     "Location",
     "ObjectSizeError",
     "Origin",

@@ -5,14 +5,15 @@ from __future__ import annotations
 import asyncio
 import time
 from collections.abc import Iterable, Sequence
-from typing import Self
+from typing import Self, cast
 from weakref import WeakSet
 
 from kvkeep._choice import Choice, to_choice
 from kvkeep._client import Client
 from kvkeep._errors import BufferSizeError, ClosedError
+from kvkeep._load import Load
 from kvkeep._queue import Completion, Queue, new_id
-from kvkeep._types import Buffer, Key, Request, Result, Status, hits, leading_hits, noted, statuses
+from kvkeep._types import Buffer, Key, Origin, Request, Result, Status, hits, leading_hits, noted, statuses
 
 
 class _LoopCalls:
@@ -194,6 +195,20 @@ class AsyncClient:
         return leading_hits(
             await self._run(Request("load_prefix", keys, buffers, timeout, recompute_rate=recompute_rate))
         )
+
+    async def open_load(
+        self, keys: Sequence[Key], *, timeout: float | None = None, recompute_rate: float | None = None, size: int = 0
+    ) -> Load:
+        request = Request("open_load", keys, (), timeout, recompute_rate=recompute_rate, size=size)
+        opened = await self._complete(request)
+        noted(opened.results)
+        return cast(Load, opened.load)
+
+    async def read(self, load: Load, first: int, buffers: Iterable[Buffer]) -> list[Origin]:
+        """As `Load.read`."""
+        read = await self._complete(load._request(first, buffers))
+        noted(read.results)
+        return list(filter(None, read.origins))
 
     async def match_prefix(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
         return leading_hits(await self._run(Request("match_prefix", keys, (), timeout)))

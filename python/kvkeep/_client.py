@@ -11,6 +11,7 @@ from kvkeep import _native
 from kvkeep._arguments import ready
 from kvkeep._choice import Choice, to_choice
 from kvkeep._errors import ArgumentError, ConfigError
+from kvkeep._load import Load
 from kvkeep._native import Location, Prefix
 from kvkeep._queue import Queue
 from kvkeep._types import (
@@ -261,10 +262,17 @@ class Client:
         """How many leading buffers now hold their object. Each must be exactly its object's size."""
         return leading_hits(self._run(Request("load_prefix", keys, buffers, timeout, recompute_rate=recompute_rate)))
 
+    def open_load(
+        self, keys: Sequence[Key], *, timeout: float | None = None, recompute_rate: float | None = None, size: int = 0
+    ) -> Load:
+        """Begins a `load_prefix` whose buffers come a few at a time. `size` is about how many bytes they add up to."""
+        request = Request("open_load", keys, (), timeout, recompute_rate=recompute_rate, size=size)
+        return Load(self._native, cast(Prefix, self._find(request)[2]))
+
     def locate_prefix(
         self, keys: Sequence[Key], *, timeout: float | None = None, recompute_rate: float | None = None, size: int = 0
     ) -> Prefix:
-        """Begins a `load_prefix` whose buffers come a few at a time. `size` is about how many bytes they add up to."""
+        """As `open_load`, for a prefix that may be held. Each `read_prefix` looks its keys up again."""
         request = Request("locate_prefix", keys, (), timeout, recompute_rate=recompute_rate, size=size)
         return cast(Prefix, self._find(request)[2])
 

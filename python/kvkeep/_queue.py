@@ -16,6 +16,7 @@ from kvkeep import _native
 from kvkeep._arguments import ready
 from kvkeep._choice import Choice, to_choice
 from kvkeep._errors import ClosedError, Error
+from kvkeep._load import Load
 from kvkeep._types import (
     Buffer,
     Key,
@@ -37,9 +38,11 @@ new_id = itertools.count(1).__next__
 class Completion:
     """The end of a submitted call. Its buffers are the caller's again."""
 
-    __slots__ = ("_chosen", "error", "id", "origins", "results")
+    __slots__ = ("_chosen", "error", "id", "load", "origins", "results")
 
-    def __init__(self, id: int, answers: list[RawAnswer], error: Error | None, chosen: RawChoice = None) -> None:
+    def __init__(
+        self, id: int, answers: list[RawAnswer], error: Error | None, chosen: RawChoice = None, load: Load | None = None
+    ) -> None:
         self.id, self._chosen = id, chosen
         self.results = to_results(answers)
         """One for each buffer, or for each key of a call without buffers. Empty if there is an error."""
@@ -47,6 +50,8 @@ class Completion:
         """For each hit of a read, where its bytes came from. For `submit_origins`, where they would."""
         self.error = error
         """A mistake that came to light after submission, such as a buffer that is too small."""
+        self.load = load
+        """What `submit_open_load` began, unless there is an error."""
 
     @property
     def statuses(self) -> list[Status]:
@@ -77,7 +82,7 @@ class Queue:
     """
 
     def __init__(self, client: _native.Client, timeout: float) -> None:
-        self._timeout = timeout
+        self._client, self._timeout = client, timeout
         self._native = _native.Queue(client)
         self._closed = False
 
@@ -92,12 +97,16 @@ class Queue:
             self._native.forget(id)
             raise
 
+    def _load_of(self, call: _native.Call) -> Load | None:
+        prefix = call.prefix
+        return None if prefix is None else Load(self._client, prefix)
+
     def _take(self, each: Callable[[Completion], object] | None = None) -> list[Completion]:
         """If this raises, the completions are still to be taken, even those that `each` has seen."""
         taken: list[_native.Call] = []
         try:
             self._native.take(taken)
-            completions = [Completion(call.id, *call.outcome(), call.chosen()) for call in taken]
+            completions = [Completion(call.id, *call.outcome(), call.chosen(), self._load_of(call)) for call in taken]
             if each:
                 for completion in completions:
                     each(completion)
@@ -127,6 +136,23 @@ class Queue:
         group: int | None = None,
     ) -> int:
         return self._submit(Request("load_prefix", keys, buffers, timeout, recompute_rate=recompute_rate, group=group))
+
+    def submit_open_load(
+        self,
+        keys: Sequence[Key],
+        *,
+        timeout: float | None = None,
+        recompute_rate: float | None = None,
+        size: int = 0,
+        group: int | None = None,
+    ) -> int:
+        return self._submit(
+            Request("open_load", keys, (), timeout, recompute_rate=recompute_rate, size=size, group=group)
+        )
+
+    def submit_read(self, load: Load, first: int, buffers: Iterable[Buffer]) -> int:
+        """As `Load.read`."""
+        return self._submit(load._request(first, buffers))
 
     def submit_put(
         self,

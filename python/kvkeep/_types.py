@@ -99,6 +99,7 @@ Kind: TypeAlias = Literal[
     "read_into",
     "locate_prefix",
     "read_prefix",
+    "open_load",
     "sizes",
     "choose",
 ]

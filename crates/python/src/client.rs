@@ -3,7 +3,7 @@
 
 use std::{num::NonZeroU64, path::PathBuf, time::Instant};
 
-use kvkeep::{Address, Chosen, Config, Disk, Kind, LocalCache, Operation, Sink};
+use kvkeep::{Address, Chosen, Config, Disk, LocalCache, Operation, Sink};
 use pyo3::{prelude::*, types::PyBytes};
 
 use crate::{
@@ -53,6 +53,11 @@ pub struct Prefix(pub kvkeep::Prefix);
 impl Prefix {
     fn __len__(&self) -> usize {
         self.0.len()
+    }
+
+    #[getter]
+    fn sizes(&self) -> Vec<u64> {
+        self.0.locations().iter().map(|block| block.size).collect()
     }
 }
 
@@ -146,7 +151,7 @@ impl Client {
         py.detach(|| kvkeep::Client::new(config)).map(Self).map_err(raised)
     }
 
-    /// The answers, and what a `locate` or a `locate_prefix` found.
+    /// The answers, and the location or the prefix that the call found.
     fn run<'py>(
         &self,
         py: Python<'py>,
@@ -155,7 +160,7 @@ impl Client {
         let mut held = Held::default();
         // SAFETY: the operation has ended before `held` is dropped.
         let operation = unsafe { request.prepare(&self.0, &mut held) }?;
-        let finds_prefix = operation.kind() == Kind::LocatePrefix;
+        let finds_prefix = operation.kind().finds_prefix();
         let Ended { answers, location, prefix, .. } = run(py, &self.0, operation, held)?;
         Ok((answers, location.map(Location), finds_prefix.then_some(Prefix(prefix))))
     }
@@ -202,6 +207,10 @@ impl Client {
 
     fn set_key_space(&self, py: Python<'_>, model: &str, id: &str) -> PyResult<()> {
         py.detach(|| self.0.set_key_space(model, id)).map_err(raised)
+    }
+
+    fn close_load(&self, py: Python<'_>, load: &Prefix) {
+        py.detach(|| self.0.close_load(&load.0));
     }
 
     fn close(&self, py: Python<'_>) {

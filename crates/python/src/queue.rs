@@ -22,7 +22,7 @@ use pyo3::{
 
 use crate::{
     buffers::Held,
-    client::Client,
+    client::{Client, Prefix},
     errors::raised,
     request::{RawAnswer, RawChoice, Request, raw, raw_choice},
 };
@@ -35,6 +35,8 @@ pub struct Call {
     id: u64,
     ticket: Ticket,
     ending: Arc<OnceLock<Ending>>,
+    /// Set before `ending`, if the call finds one.
+    prefix: Arc<OnceLock<kvkeep::Prefix>>,
     held: Mutex<Option<Held>>,
     /// Why its hits could not be handed over.
     failure: OnceLock<PyErr>,
@@ -61,6 +63,11 @@ impl Call {
 
 #[pymethods]
 impl Call {
+    #[getter]
+    fn prefix(&self) -> Option<Prefix> {
+        self.prefix.get().cloned().map(Prefix)
+    }
+
     fn chosen(&self) -> RawChoice {
         raw_choice(self.ending.wait().2)
     }
@@ -123,14 +130,19 @@ impl Queue {
         let (client, operation) = (&self.client, unsafe { request.prepare(&self.client, &mut held) }?);
         let ending = Arc::new(OnceLock::new());
         let (slot, ended) = (ending.clone(), self.ended.clone());
+        let prefix = Arc::new(OnceLock::new());
+        let found = operation.kind().finds_prefix().then(|| prefix.clone());
         let on_done = move |completion: kvkeep::Completion| {
+            if let Some(found) = found.filter(|_| completion.answers.is_ok()) {
+                drop(found.set(completion.prefix));
+            }
             drop(slot.set((completion.answers.map_err(raised), completion.origins, completion.chosen)));
             ended.push(id);
         };
         // Locked first, so that another thread's poll can't look for the entry before it is there.
         let mut calls = self.calls(py)?;
         let ticket = client.submit(operation, on_done).map_err(raised)?;
-        let call = Py::new(py, Call { id, ticket, ending, held: Mutex::default(), failure: OnceLock::new() })
+        let call = Py::new(py, Call { id, ticket, ending, prefix, held: Mutex::default(), failure: OnceLock::new() })
             .inspect_err(|_| client.cancel(ticket))?;
         *call.get().held.lock().unwrap() = Some(held);
         calls.insert(id, call);

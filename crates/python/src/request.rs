@@ -86,7 +86,7 @@ impl<'py> Request<'py> {
         match kind {
             Kind::SavePrefix => operation = operation.beside(&keys(&field!("beside"))?),
             Kind::Origins | Kind::PrefixOrigins => operation.readers = field!("readers", "an int from 0 to 65535"),
-            Kind::LocatePrefix => operation.expected_bytes = count("size", field!("size", "an int"))?,
+            Kind::LocatePrefix | Kind::OpenLoad => operation.expected_bytes = count("size", field!("size", "an int"))?,
             Kind::ReadInto => operation = operation.at(&field!("location").cast::<Location>()?.get().0),
             Kind::ReadPrefix => {
                 let first = count("first", field!("first", "an int"))?;

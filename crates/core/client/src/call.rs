@@ -10,6 +10,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
+    Stream,
     choice::Chosen,
     encryption::{self, MAX_ENCRYPTED_BYTES, Secret},
 };
@@ -36,11 +37,15 @@ pub enum Call {
     /// The lookup of a prefix's load, whose reads follow as `ReadPrefix`.
     LocatePrefix {
         keys: Vec<KeyDigest>,
+        /// A new one, if those reads are to be one call with this lookup.
+        stream: Option<Stream>,
     },
     /// Reads some blocks of a load that is under way, if their keys still hold them.
     ReadPrefix {
         locations: Vec<Location>,
         capacities: Vec<u64>,
+        /// With the place of the first location in it. The keys then need no further lookup.
+        stream: Option<(Stream, usize)>,
     },
     /// A prefix's load whose buffers take objects of any size. It gives their locations.
     Prefetch {
@@ -110,10 +115,10 @@ impl Call {
                 Err(CallError::Skipped)
             }
             Call::Put { sizes, .. } => sizes.iter().try_for_each(storable),
-            Call::ReadPrefix { locations, capacities } if locations.len() != capacities.len() => {
+            Call::ReadPrefix { locations, capacities, .. } if locations.len() != capacities.len() => {
                 Err(CallError::Counts { keys: locations.len(), buffers: capacities.len() })
             }
-            Call::ReadPrefix { locations, capacities } => {
+            Call::ReadPrefix { locations, capacities, .. } => {
                 for (index, (location, &buffer)) in locations.iter().zip(capacities).enumerate() {
                     if buffer != location.size {
                         return Err(CallError::BufferSize { index, buffer, object: location.size });
@@ -309,6 +314,8 @@ pub enum Cause {
     DoesNotFit,
     #[error("the buffer changed while it was being saved")]
     Changed,
+    #[error("its load had been closed, or had ended at an earlier block")]
+    Ended,
     #[error("the call was cancelled")]
     Cancelled,
     #[error("the client and the masters run different releases, and one lacks what this needs: the log names it")]

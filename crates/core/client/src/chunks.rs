@@ -64,6 +64,7 @@ pub struct Download {
     /// The chunks of each block that are not yet in place.
     missing: Box<[AtomicU32]>,
     missing_blocks: AtomicU32,
+    is_flowing: AtomicBool,
 }
 
 impl Download {
@@ -74,11 +75,17 @@ impl Download {
             has_come: (0..shape.chunks()).map(|_| AtomicBool::new(false)).collect(),
             missing: (0..shape.blocks).map(|_| shape.chunks_per_block().into()).collect(),
             missing_blocks: u32::from(shape.blocks).into(),
+            is_flowing: false.into(),
         }
     }
 
     pub fn blocks(&self) -> &Blocks {
         &self.blocks
+    }
+
+    /// True only the first time, and never for a read of one chunk.
+    pub fn begins_to_flow(&self) -> bool {
+        self.has_come.len() > 1 && !self.is_flowing.swap(true, Ordering::Relaxed)
     }
 
     /// How many of the leading blocks are whole in their buffers.

@@ -9,7 +9,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    CallError, Cause, Effect, Failure, Job, Outcome, chain_ends::ChainEnds, group::Group, masters::Masters,
+    CallError, CallId, Cause, Effect, Failure, Job, Outcome, chain_ends::ChainEnds, group::Group, masters::Masters,
     matches::Matches, peers::Peers, tally::Tally, timing::Terms, transfers::Transfers,
 };
 
@@ -26,6 +26,10 @@ pub(crate) struct Process {
     /// Of all that this client has saved or found.
     pub largest_block: u64,
     pub fill_random: Box<FillRandom>,
+    /// Grows with each removal that this client makes and each purge that it hears of. Clients begin at different numbers.
+    pub removals: u64,
+    /// Calls that another's progress has given something to do.
+    pub to_wake: Vec<CallId>,
 }
 
 /// What a [`Task`] sees: the [`Process`], and one [`Group`]. So no load or save can span two groups.
@@ -38,6 +42,8 @@ pub(crate) struct Context<'a> {
     pub has_local_cache: bool,
     pub largest_block: &'a mut u64,
     pub fill_random: &'a mut FillRandom,
+    pub removals: u64,
+    pub to_wake: &'a mut Vec<CallId>,
 
     pub cluster: Option<ClusterId>,
     pub masters: &'a mut Masters,
@@ -59,6 +65,8 @@ impl Process {
             has_local_cache: self.has_local_cache,
             largest_block: &mut self.largest_block,
             fill_random: &mut *self.fill_random,
+            removals: self.removals,
+            to_wake: &mut self.to_wake,
             cluster: group.cluster,
             masters: &mut group.masters,
             matches: &mut group.matches,

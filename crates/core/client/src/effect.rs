@@ -8,7 +8,7 @@ use kvkeep_protocol::{
     data::{Begin, HolderNews, Refusal, TransferId},
 };
 
-use crate::{CallError, Cause, Outcome};
+use crate::{CallError, Cause, Outcome, Waits};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CallId(pub u64);
@@ -40,6 +40,8 @@ pub enum Effect {
     Width(Address, usize),
     /// Close this node's session, without reporting that.
     Disconnect(Address),
+    /// Where a load's time went. Its `Done` follows.
+    Waited(CallId, Waits),
     /// Every transfer of the call has ended or been stopped.
     Done(CallId, Result<Outcome, CallError>),
 }

@@ -149,7 +149,7 @@ impl Call {
                 None => (sizes, &mut []),
             },
             Call::Get { capacities, .. } => (capacities, &mut []),
-            Call::ReadPrefix { locations, capacities } => (capacities, locations),
+            Call::ReadPrefix { locations, capacities, .. } => (capacities, locations),
             Call::Read { location, capacity, .. } => (std::slice::from_mut(capacity), std::slice::from_mut(location)),
             Call::Exists { .. }
             | Call::Identify { .. }

@@ -102,16 +102,29 @@ impl Intake {
     }
 
     /// A read that may begin now.
-    pub fn next(&mut self, now: Time) -> Option<(TransferId, Terms)> {
-        let place = self.next_in_window().or_else(|| self.next_beside_laggards())?;
-        let Waiting { source, bytes, terms } = self.waiting.remove(&place).expect("just found");
+    pub fn next(&self) -> Option<TransferId> {
+        self.next_in_window().or_else(|| self.next_beside_laggards()).map(|(_, id)| id)
+    }
+
+    /// A read that was waiting begins, perhaps at another source than it waited for.
+    pub fn start(&mut self, now: Time, place: Place, source: &Address) -> Terms {
+        let Waiting { bytes, terms, .. } = self.waiting[&place];
+        self.sources.entry(source.clone()).or_default().running.insert(place, bytes);
+        let waited_for = self.waiting.remove(&place).expect("just found").source;
+        self.change_source(&waited_for, |reads| _ = reads.waiting.remove(&place));
         self.count_time(now);
         self.sizes.insert(place, bytes);
-        let reads = self.sources.get_mut(&source).expect("it had this read");
-        reads.waiting.remove(&place);
-        reads.running.insert(place, bytes);
-        self.running.insert(place, (source, now));
-        Some((place.1, terms))
+        self.running.insert(place, (source.clone(), now));
+        terms
+    }
+
+    /// A source with no reads is forgotten.
+    fn change_source(&mut self, source: &Address, change: impl FnOnce(&mut Source)) {
+        let reads = self.sources.get_mut(source).expect("it has a read");
+        change(reads);
+        if reads.waiting.is_empty() && reads.running.each.is_empty() {
+            self.sources.remove(source);
+        }
     }
 
     fn next_in_window(&self) -> Option<Place> {
@@ -143,12 +156,10 @@ impl Intake {
         let waiting = self.waiting.remove(&place).map(|read| read.source);
         let Some(source) = waiting.or_else(|| Some(self.running.remove(&place)?.0)) else { return };
         self.sizes.remove(place);
-        let reads = self.sources.get_mut(&source).expect("it had this read");
-        reads.waiting.remove(&place);
-        reads.running.remove(place);
-        if reads.waiting.is_empty() && reads.running.each.is_empty() {
-            self.sources.remove(&source);
-        }
+        self.change_source(&source, |reads| {
+            reads.waiting.remove(&place);
+            reads.running.remove(place);
+        });
     }
 
     /// A read has ended whole. Call it before [`Self::remove`].

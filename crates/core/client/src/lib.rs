@@ -24,12 +24,16 @@ mod referral;
 mod remove;
 mod save;
 mod slot;
+mod stream;
 mod tally;
 mod timing;
 mod transfers;
 mod turns;
+mod waits;
 
 pub use call::{Answer, Call, CallError, Cause, Location, Origin, Outcome, PutOptions, Status};
 pub use effect::{CallId, Effect, Failure, Job, Sign};
 pub use machine::{Machine, Settings};
 pub use recompute::Recompute;
+pub use stream::Stream;
+pub use waits::{Wait, Waits};

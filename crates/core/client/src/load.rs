@@ -3,7 +3,7 @@
 //! A buffer is bound to the first object that its key is found to hold. Later lookups may only add copies of that
 //! object, so a buffer never mixes two values of one key.
 //!
-//! A location that the caller has held is looked up again before it is read. Only the masters know that an object has been
+//! A location that the caller has held is looked up again before it is read, unless it is of a [stream](crate::stream) that is under way. Only the masters know that an object has been
 //! removed, has expired or was purged: nodes hear of that later, and local caches never do.
 //!
 //! Keys that follow each other in a run are one [slot](slots), which is read as one transfer.
@@ -27,12 +27,15 @@ use kvkeep_protocol::{
 
 use self::slots::Slots;
 use crate::{
-    Answer, CallError, Cause, Effect, Failure, Location, Origin, Outcome, Status,
+    Answer, CallError, Cause, Effect, Failure, Location, Origin, Outcome, Status, Stream, Wait,
     context::{Context, Step, Task, unexpected_reply},
     recompute::{ON_TIME, can_catch_up},
     referral::{self, Referral},
     slot::{LocalTry, Slot},
+    stream::Member,
     timing::{Backoff, Terms, earliest},
+    transfers::Stage,
+    waits::Stopwatch,
 };
 
 /// A longer range of a run is read in parts, so that several copies and peers can share it.
@@ -105,6 +108,12 @@ pub(crate) struct Load {
     cut_at: Option<Time>,
     /// It has let a head become late, since it expected to catch up.
     chose_to_lag: bool,
+    stream: Option<Member>,
+    /// No other call of its stream is reading earlier blocks.
+    leads: bool,
+    /// The first key without an answer, or an earlier one.
+    first_open: usize,
+    stopwatch: Stopwatch,
 }
 
 impl Load {
@@ -143,6 +152,10 @@ impl Load {
             wanted_bytes: bytes,
             cut_at: None,
             chose_to_lag: false,
+            stream: None,
+            leads: true,
+            first_open: 0,
+            stopwatch: Stopwatch::default(),
         }
     }
 
@@ -158,8 +171,21 @@ impl Load {
         load
     }
 
+    /// The lookup of a prefix that will be read in parts.
+    pub fn locating(cx: &Context, terms: Terms, keys: Vec<KeyDigest>, stream: Option<Stream>) -> Self {
+        let stream = stream.map(|stream| stream.open(cx.now, cx.removals, terms.id));
+        Self { stream, ..Self::new(terms, Goal::Location, true, keys, &[]) }
+    }
+
     /// Part of a prefix that has been located.
-    pub fn of_located(terms: Terms, locations: Vec<Location>, capacities: &[u64]) -> Self {
+    pub fn of_located(
+        cx: &Context,
+        terms: Terms,
+        locations: Vec<Location>,
+        capacities: &[u64],
+        stream: Option<(Stream, usize)>,
+    ) -> Self {
+        let is_current = stream.as_ref().is_some_and(|(stream, _)| stream.is_current(cx.now, cx.removals));
         let keys = locations.iter().map(|location| location.key).collect();
         let mut load = Self::new(terms, Goal::Bytes, true, keys, capacities);
         load.unasked_from = locations.len();
@@ -167,15 +193,23 @@ impl Load {
         let ranges = locations.chunk_by(Location::is_followed_by);
         for part in ranges.flat_map(|range| range.chunks(blocks_to_a_read(range[0].size))) {
             load.slots.split(index + part.len());
-            load.slots[index].stored = Some(part[0].with_next(part.len() - 1));
-            load.to_look_up.insert(index);
+            let copies = if is_current { part[0].copies.clone() } else { Vec::new() };
+            load.slots[index].stored = Some(Stored { copies, ..part[0].with_next(part.len() - 1) });
+            if is_current { &mut load.to_read } else { &mut load.to_look_up }.insert(index);
             index += part.len();
         }
+        load.leads = stream.is_none();
+        load.stream = stream.map(|(stream, first)| stream.join(first, load.bytes_into_prefix(index), terms.id));
         load
     }
 
     fn len(&self) -> usize {
         self.slots.keys.len()
+    }
+
+    /// The bytes before this key in the whole load, of which this call may be a part.
+    fn bytes_into_prefix(&self, index: usize) -> u64 {
+        self.bytes_ahead[index].saturating_add(self.terms.recompute.map_or(0, |recompute| recompute.bytes_before))
     }
 
     /// Has a slot begin at this key.
@@ -210,8 +244,61 @@ impl Load {
                 set.remove(&slot.buffers.start);
             }
         }
+        if let Some(member) = self.stream.as_ref().filter(|_| !answer.is_hit() && self.goal == Goal::Bytes) {
+            cx.to_wake.extend(member.end_at(index, self.bytes_into_prefix(index)));
+        }
         if self.prefix {
             self.follow_head(cx, index, answer.is_hit());
+        }
+    }
+
+    /// Takes in what the other calls of its stream have done.
+    fn follow_stream(&mut self, cx: &mut Context) {
+        let Some(member) = self.stream.as_ref().filter(|_| self.goal == Goal::Bytes && self.open > 0) else { return };
+        let (leads, end) = (member.leads(), self.bytes_into_prefix(self.len()));
+        if member.is_behind_a_gap() {
+            return self.end_all(cx, Some(Cause::Ended));
+        } else if self.terms.timeout().is_zero() {
+            return self.end_all(cx, None);
+        }
+        if let Some(recompute) = &mut self.terms.recompute {
+            recompute.bytes_after = recompute.bytes_after.min(member.most_bytes().saturating_sub(end));
+        }
+        if mem::replace(&mut self.leads, leads) != leads {
+            self.follow_head(cx, 0, true);
+        }
+    }
+
+    /// Of the whole load, the bytes that no call has asked for yet.
+    fn unasked_bytes(&self) -> u64 {
+        let (end, after) = (self.bytes_into_prefix(self.len()), self.terms.recompute.map_or(0, |it| it.bytes_after));
+        after.saturating_sub(self.stream.as_ref().map_or(0, |member| member.asked_bytes().saturating_sub(end)))
+    }
+
+    /// What the first of its missing bytes waits for.
+    fn waits_for(&mut self, cx: &Context) -> Option<Wait> {
+        let slot = self.slots.from(self.first_open).iter().find(|slot| slot.answer.is_none())?;
+        self.first_open = slot.buffers.start;
+        let from_peer = slot.referral.as_ref().and_then(Referral::transfer);
+        let stage = slot.read.as_ref().map(|(id, _)| *id).or(from_peer).and_then(|id| cx.transfers.stage(id));
+        Some(match (stage, from_peer) {
+            (None, _) if slot.local == LocalTry::Awaited => Wait::LocalCache,
+            (None, _) => Wait::Lookup,
+            (Some(Stage::Waiting), _) => Wait::ClientQueue,
+            (Some(Stage::Asked), None) => Wait::NodeQueue,
+            (Some(Stage::Asked), Some(_)) => Wait::PeerQueue,
+            (Some(Stage::Flowing), None) => Wait::NodeLink,
+            (Some(Stage::Flowing), Some(_)) => Wait::PeerLink,
+        })
+    }
+
+    /// Without a `cause`, the deadline has come.
+    fn end_all(&mut self, cx: &mut Context, cause: Option<Cause>) {
+        for index in Vec::from_iter(self.slots.from(0).iter().map(|slot| slot.buffers.start)) {
+            if self.slots[index].answer.is_none() {
+                let answer = cause.map_or_else(|| self.slots[index].at_deadline(cx), Answer::from);
+                self.settle(cx, index, answer);
+            }
         }
     }
 
@@ -233,8 +320,9 @@ impl Load {
         }
         let arrived = self.slots.from(self.head).iter().take_while(|slot| slot.is_hit());
         self.head = arrived.last().map_or(self.head, |slot| slot.buffers.end);
-        self.cut_at = recompute.cut(self.terms.began, cx.now, self.bytes_ahead[self.head]);
-        if self.cut_at.is_none() && self.head > 0 && !self.chose_to_lag && self.is_hopeless(cx) {
+        self.cut_at = recompute.cut(self.terms.began, cx.now, self.bytes_ahead[self.head]).filter(|_| self.leads);
+        let has_head = self.leads && (self.head > 0 || self.stream.is_some() && recompute.bytes_before > 0);
+        if self.cut_at.is_none() && has_head && !self.chose_to_lag && self.is_hopeless(cx) {
             self.cut_at = Some(cx.now);
         }
     }
@@ -242,7 +330,7 @@ impl Load {
     fn is_hopeless(&self, cx: &Context) -> bool {
         let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
         let end = recompute.end(began, self.wanted_bytes);
-        let seconds = cx.transfers.seconds_to_finish(id, end, recompute.bytes_after);
+        let seconds = cx.transfers.seconds_to_finish(id, end, self.unasked_bytes());
         // The link's pace says nothing of the local cache's.
         let is_raced = self.slots.from(self.head).first().is_some_and(|next| next.local == LocalTry::Raced);
         !is_raced && seconds.is_some_and(|seconds| !can_catch_up(seconds, end - cx.now))
@@ -251,7 +339,7 @@ impl Load {
     fn should_catch_up(&self, cx: &Context) -> bool {
         let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
         let (head, wanted) = (self.bytes_ahead[self.head], self.wanted_bytes);
-        let seconds = cx.transfers.seconds_to_finish(id, recompute.end(began, wanted), recompute.bytes_after);
+        let seconds = cx.transfers.seconds_to_finish(id, recompute.end(began, wanted), self.unasked_bytes());
         seconds.is_some_and(|seconds| recompute.may_lag(began, cx.now, head, wanted, seconds))
     }
 
@@ -517,6 +605,9 @@ impl Load {
         if let Some((id, _)) = self.lookup.take() {
             cx.masters.forget(id);
         }
+        cx.to_wake.extend(self.stream.take().and_then(|member| member.leave(cx.now)));
+        self.stopwatch.switch(cx.now, None);
+        cx.effects.push(Effect::Waited(self.terms.id, self.stopwatch.waits));
         if let Some(end) = self.slots.from(0).iter().take_while(|slot| self.prefix && slot.is_hit()).last() {
             cx.chain_ends.note(self.slots.keys[end.buffers.end - 1]);
         }
@@ -551,6 +642,7 @@ impl Task for Load {
         if let Some((index, _, answer)) = self.awaited.take_if(|(_, until, _)| *until <= cx.now) {
             self.settle(cx, index, answer);
         }
+        self.follow_stream(cx);
         if self.open == 0 {
             return Step::Done(self.outcome(cx));
         }
@@ -594,6 +686,8 @@ impl Task for Load {
         if self.lookup.is_none() {
             self.look_up(cx);
         }
+        let wait = self.waits_for(cx).filter(|_| self.leads);
+        self.stopwatch.switch(cx.now, wait);
         let awaited_until = self.awaited.map(|(_, until, _)| until);
         Step::Wait(earliest([self.backoff.pending(cx.now), self.watch_at, awaited_until, self.late_at(cx)]))
     }
@@ -702,12 +796,7 @@ impl Task for Load {
     }
 
     fn give_up(&mut self, cx: &mut Context, cause: Option<Cause>) -> Outcome {
-        for index in Vec::from_iter(self.slots.from(0).iter().map(|slot| slot.buffers.start)) {
-            if self.slots[index].answer.is_none() {
-                let answer = cause.map_or_else(|| self.slots[index].at_deadline(cx), Answer::from);
-                self.settle(cx, index, answer);
-            }
-        }
+        self.end_all(cx, cause);
         self.outcome(cx)
     }
 }

@@ -5,6 +5,7 @@ mod work;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     time::Duration,
 };
 
@@ -17,7 +18,7 @@ use kvkeep_protocol::{
 
 use self::work::Work;
 use crate::{
-    Call, CallError, CallId, Cause, Effect, Failure, Job, Outcome, Recompute, Sign,
+    Call, CallError, CallId, Cause, Effect, Failure, Job, Outcome, Recompute, Sign, Stream,
     choice::Search,
     context::{Context, Process, Step, Task},
     group::Group,
@@ -89,6 +90,8 @@ impl Machine {
             rack: RackId::NONE,
             has_local_cache: false,
             largest_block: 0,
+            removals: u64::from_le_bytes(*salt.first_chunk().expect("it is longer")) / 2,
+            to_wake: Vec::new(),
             fill_random: Box::new(fill_random),
         };
         Self {
@@ -222,8 +225,13 @@ impl Machine {
                 Box::new(Load::new(terms, Goal::Identity { readers }, prefix, keys, &[]))
             }
             Call::Sizes { keys } => Box::new(Load::new(terms, Goal::Existence, false, keys, &[])),
-            Call::LocatePrefix { keys } => Box::new(Load::new(terms, Goal::Location, true, keys, &[])),
-            Call::ReadPrefix { locations, capacities } => Box::new(Load::of_located(terms, locations, &capacities)),
+            Call::LocatePrefix { keys, stream } => {
+                Box::new(Load::locating(&self.process.with(&mut self.groups[group]), terms, keys, stream))
+            }
+            Call::ReadPrefix { locations, capacities, stream } => {
+                let cx = self.process.with(&mut self.groups[group]);
+                Box::new(Load::of_located(&cx, terms, locations, &capacities, stream))
+            }
             Call::Prefetch { keys } => Box::new(Load::new(terms, Goal::Prefetch, true, keys, &[])),
             Call::Locate { key } => Box::new(Load::new(terms, Goal::Location, false, vec![key], &[])),
             Call::Get { keys, capacities, prefix } => {
@@ -248,6 +256,12 @@ impl Machine {
     pub fn cancel(&mut self, now: Time, call: CallId) {
         self.process.now = now;
         self.give_up(call, Some(Cause::Cancelled), None);
+    }
+
+    /// Ends a streaming load's reads now, with what they have so far. Later ones end as they begin.
+    pub fn close_stream(&mut self, now: Time, stream: &Stream) {
+        self.process.now = now;
+        stream.end_at(0, 0).into_iter().for_each(|call| self.advance(call));
     }
 
     pub fn cancel_all(&mut self, now: Time) {
@@ -312,6 +326,12 @@ impl Machine {
         let Some((call, buffer)) = self.process.transfers.queued(now, id, backlog) else { return };
         self.with_task(call, |task, cx| task.queued(cx, id, buffer, backlog));
         self.advance(call);
+    }
+
+    /// The first of a read's several chunks has come.
+    pub fn flowing(&mut self, now: Time, id: TransferId) {
+        self.process.now = now;
+        self.process.transfers.flowing(id).into_iter().for_each(|call| self.advance(call));
     }
 
     /// A busy node has ended a read, and named peers that may have its object.
@@ -401,18 +421,23 @@ impl Machine {
         self.deliver_ends();
         self.groups.iter_mut().for_each(|group| group.masters.flush(self.process.now, &mut self.process.effects));
         self.note_groups_of_disks();
-        std::mem::take(&mut self.process.effects)
+        mem::take(&mut self.process.effects)
     }
 
     /// Tells calls of their transfers' ends, which may end other transfers and make room for more.
     fn deliver_ends(&mut self) {
         loop {
+            let mut calls = BTreeSet::from_iter(mem::take(&mut self.process.to_wake));
+            while let Some(&Job { call, ref begin, .. }) = self.process.transfers.next_read() {
+                let id = begin.id;
+                self.process.transfers.start_read(self.process.now, id, &mut self.process.effects);
+                calls.insert(call);
+            }
             self.process.transfers.give_turns(self.process.now, &mut self.process.effects);
             let ended = self.process.transfers.take_ended();
-            if ended.is_empty() {
+            if ended.is_empty() && calls.is_empty() {
                 return;
             }
-            let mut calls = BTreeSet::new();
             for Ended { id, call, buffer, result } in ended {
                 self.with_task(call, |task, cx| task.transferred(cx, id, buffer, result));
                 calls.insert(call);
@@ -449,6 +474,7 @@ impl Machine {
     fn finish(&mut self, call: CallId, result: Result<Outcome, CallError>) {
         if let Some(active) = self.calls.remove(&call) {
             self.timers.remove(&(active.timer, call));
+            self.process.removals += u64::from(matches!(active.work, Work::Removal(_)));
             self.process.effects.push(Effect::Done(call, result));
         }
     }

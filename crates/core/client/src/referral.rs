@@ -52,6 +52,11 @@ impl Referral {
         self.asked.as_ref().is_some_and(|asked| asked.id == id)
     }
 
+    /// The read from a peer, if one is being asked.
+    pub fn transfer(&self) -> Option<TransferId> {
+        self.asked.as_ref().map(|asked| asked.id)
+    }
+
     pub fn give_up_at(&self) -> Option<Time> {
         self.asked.as_ref().map(|asked| asked.give_up_at)
     }

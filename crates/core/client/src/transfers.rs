@@ -42,6 +42,17 @@ struct Transfer {
 struct Running {
     since: Time,
     expected: Duration,
+    is_flowing: bool,
+}
+
+/// How far a transfer has got.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Stage {
+    /// At the client.
+    Waiting,
+    Asked,
+    /// A large read's first chunk has come.
+    Flowing,
 }
 
 pub(crate) struct Ended {
@@ -125,7 +136,8 @@ impl Transfers {
 
     fn start(&mut self, now: Time, terms: &Terms, id: TransferId, out: &mut Vec<Effect>) {
         let Some(transfer) = self.all.get_mut(&id) else { return };
-        let (mut running, bytes) = (Running { since: now, expected: Duration::ZERO }, transfer.bytes());
+        let (mut running, bytes) =
+            (Running { since: now, expected: Duration::ZERO, is_flowing: false }, transfer.bytes());
         if let Some(node) = &transfer.job.node {
             running.expected = self.nodes.expected(node, bytes);
             self.nodes.begin(now, node, bytes);
@@ -151,11 +163,22 @@ impl Transfers {
         self.tick_at.get_or_insert(now + TRANSFER_TICK);
     }
 
+    /// A read that may leave the [`Intake`] now. It does with [`Self::start_read`].
+    pub fn next_read(&self) -> Option<&Job> {
+        self.get(self.intake.next()?)
+    }
+
+    pub fn start_read(&mut self, now: Time, id: TransferId, out: &mut Vec<Effect>) {
+        let Some(Transfer { job: Job { node: Some(source), .. }, in_intake: Some(place), .. }) = self.all.get(&id)
+        else {
+            return;
+        };
+        let terms = self.intake.start(now, *place, source);
+        self.start(now, &terms, id, out);
+    }
+
     /// Gives free turns to waiting calls. One that has used most of its time would only be cut short, and is refused.
     pub fn give_turns(&mut self, now: Time, out: &mut Vec<Effect>) {
-        while let Some((id, terms)) = self.intake.next(now) {
-            self.start(now, &terms, id, out);
-        }
         for direction in 0..2 {
             while let Some((terms, ids)) = self.directions[direction].next() {
                 for id in ids {
@@ -173,6 +196,21 @@ impl Transfers {
     /// `None` once the transfer has ended.
     pub fn get(&self, id: TransferId) -> Option<&Job> {
         self.all.get(&id).map(|transfer| &transfer.job)
+    }
+
+    pub fn stage(&self, id: TransferId) -> Option<Stage> {
+        Some(match self.all.get(&id)?.running {
+            None => Stage::Waiting,
+            Some(Running { is_flowing: false, .. }) => Stage::Asked,
+            Some(_) => Stage::Flowing,
+        })
+    }
+
+    /// A read's first chunk has come. Gives its call, unless it has ended.
+    pub fn flowing(&mut self, id: TransferId) -> Option<CallId> {
+        let transfer = self.all.get_mut(&id)?;
+        transfer.running.as_mut()?.is_flowing = true;
+        Some(transfer.job.call)
     }
 
     pub fn is_running(&self, id: TransferId) -> bool {

@@ -5,6 +5,8 @@
 /// A check that some promise rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Guard {
+    /// Broken: a streaming load goes by its first lookup, however long it has been held and whatever its client has removed.
+    HeldStreams,
     /// Broken: a namespace opens with an empty free map.
     RebuildFromRecords,
     /// Broken: lookups and reads are served in quarantine.

@@ -2,7 +2,9 @@
 
 use std::time::Instant;
 
-use kvkeep_client_core::{Answer, CallError, Location, Origin, Outcome, Recompute, Status, choice::Chosen};
+use kvkeep_client_core::{
+    Answer, CallError, Location, Origin, Outcome, Recompute, Status, Stream, Waits, choice::Chosen,
+};
 
 use crate::{Error, Kind, Ticket};
 
@@ -16,8 +18,10 @@ pub struct Completion {
     pub origins: Vec<Origin>,
     /// What a `locate` found.
     pub location: Option<Location>,
-    /// What a `locate_prefix` found.
+    /// What an `open_load` or a `locate_prefix` found.
     pub prefix: Prefix,
+    /// Where a load's time went. Those of a streaming load's calls add up to the whole.
+    pub waits: Waits,
     /// What a `choose` found, unless there is only one group. [`Client::choice`](crate::Client::choice) takes it.
     pub chosen: Option<Chosen>,
     /// The buffers that were given as vectors, in order.
@@ -29,6 +33,7 @@ pub struct Completion {
 pub struct Prefix {
     pub(crate) locations: Vec<Location>,
     pub(crate) times: Option<Times>,
+    pub(crate) stream: Option<Stream>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -58,7 +63,8 @@ impl Completion {
     /// `origins` says of each answer where its bytes came from, or whether the local cache holds its object.
     pub(crate) fn new(
         ticket: Ticket,
-        (kind, times): (Kind, Times),
+        (kind, times, stream): (Kind, Times, Option<Stream>),
+        waits: Waits,
         result: Result<Outcome, CallError>,
         mut origins: Vec<Origin>,
         buffers: Vec<Vec<u8>>,
@@ -75,15 +81,15 @@ impl Completion {
             }
             Outcome::Identified(objects) => {
                 let answers = judge(kind, &objects, is_local);
-                if kind == Kind::LocatePrefix {
-                    prefix =
-                        Prefix { locations: objects.into_iter().map_while(Result::ok).collect(), times: Some(times) };
+                if kind.finds_prefix() {
+                    let locations = objects.into_iter().map_while(Result::ok).collect();
+                    prefix = Prefix { locations, times: Some(times), stream };
                 }
                 answers
             }
         });
         origins.resize(answers.as_ref().map_or(0, Vec::len), Origin::Node);
-        Self { ticket, answers, origins, location, prefix, chosen, buffers }
+        Self { ticket, answers, origins, location, prefix, waits, chosen, buffers }
     }
 
     /// How many leading answers are hits.

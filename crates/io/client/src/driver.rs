@@ -333,6 +333,7 @@ impl State {
             }
             Effect::Width(node, width) => self.sessions.widen(&node, width),
             Effect::Disconnect(node) => self.sessions.close(&node),
+            Effect::Waited(call, waits) => self.call(call).waits = waits,
             Effect::Done(call, result) => {
                 let pending = self.calls.remove(&call).expect("a call is done once");
                 pending.planning.iter().for_each(|planning| planning.stop());

@@ -24,6 +24,8 @@ pub enum Kind {
     ReadInto,
     LocatePrefix,
     ReadPrefix,
+    /// Its prefix is read with `ReadPrefix`.
+    OpenLoad,
     Choose,
     /// As `Exists`, for a binding's get that needs buffers of those sizes. It ends when the get would.
     #[doc(hidden)]
@@ -38,6 +40,11 @@ impl Kind {
     /// Whether the call writes to its buffers.
     pub fn fills_buffers(self) -> bool {
         matches!(self, Self::Get | Self::LoadPrefix | Self::ReadInto | Self::ReadPrefix | Self::FinishGet)
+    }
+
+    /// Whether the call gives a [`Prefix`](crate::Prefix).
+    pub fn finds_prefix(self) -> bool {
+        matches!(self, Self::LocatePrefix | Self::OpenLoad)
     }
 
     /// Whether the call stores its buffers.
@@ -67,6 +74,7 @@ impl FromStr for Kind {
             "locate_prefix" => Self::LocatePrefix,
             "read_prefix" => Self::ReadPrefix,
             "choose" => Self::Choose,
+            "open_load" => Self::OpenLoad,
             "sizes" => Self::Sizes,
             _ => return Err(Error::Argument(format!("there is no call named {name:?}"))),
         })

@@ -64,7 +64,7 @@ pub use config::{Config, Disk, LocalCache};
 pub use error::Error;
 pub use kind::Kind;
 pub use kvkeep_client_core::{
-    Answer, CallError, Cause, Location, Origin, PutOptions, Settings, Status, choice::Chosen,
+    Answer, CallError, Cause, Location, Origin, PutOptions, Settings, Status, Wait, Waits, choice::Chosen,
 };
 pub use kvkeep_protocol::{
     Address, ClusterId, ClusterName, GroupList, KeyDigest, MasterList, NamespaceId, ObjectId, limits,

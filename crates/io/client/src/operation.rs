@@ -9,7 +9,7 @@ use std::{
 };
 
 use kvkeep_client_core::{
-    Call, CallError, CallId, Location, PutOptions, Recompute,
+    Call, CallError, CallId, Location, PutOptions, Recompute, Stream,
     encryption::{EncryptedKeys, Secret},
 };
 use kvkeep_protocol::{KeyDigest, TenantId, limits::MAX_KEY_BYTES, objects::Lead};
@@ -41,7 +41,7 @@ pub struct Operation<'a> {
     pub readers: u16,
     /// For `save_prefix`: so many leading keys are left out. At least the key before the first body must be there.
     pub skipped: usize,
-    /// For `locate_prefix`: about how many bytes will be read. With a recompute rate, the lookup may take until those are due.
+    /// For `open_load` and `locate_prefix`: about how many bytes will be read. With a recompute rate, the lookup may take until those are due.
     pub expected_bytes: u64,
     /// A key, and then its parent if it has one.
     beside: Keys,
@@ -49,6 +49,8 @@ pub struct Operation<'a> {
     locations: Vec<Location>,
     /// Of the load that this call continues.
     continues: Option<Times>,
+    /// If that load was opened as a stream, with the place of this call's first block.
+    stream: Option<(Stream, usize)>,
     borrow: PhantomData<&'a mut [u8]>,
 }
 
@@ -91,6 +93,8 @@ pub(crate) struct Defaults {
 pub(crate) struct Prepared {
     pub kind: Kind,
     pub times: Times,
+    /// The one that an `open_load` begins.
+    pub stream: Option<Stream>,
     pub group: usize,
     pub call: Call,
     pub buffers: Vec<Buffer>,
@@ -116,6 +120,7 @@ impl<'a> Operation<'a> {
             beside: Keys::default(),
             locations: Vec::new(),
             continues: None,
+            stream: None,
             borrow: PhantomData,
         }
     }
@@ -176,6 +181,10 @@ impl<'a> Operation<'a> {
         Self { expected_bytes, ..Self::locate_prefix(keys) }
     }
 
+    pub fn open_load(keys: &[impl AsRef<[u8]>]) -> Self {
+        Self::new(Kind::OpenLoad, keys)
+    }
+
     pub fn read_prefix(prefix: &Prefix, first: usize, buffers: impl IntoIterator<Item: Into<Sink<'a>>>) -> Self {
         Self::new(Kind::ReadPrefix, NO_KEYS).with_sinks(buffers).of_prefix(prefix, first)
     }
@@ -187,7 +196,8 @@ impl<'a> Operation<'a> {
         let [bytes_before, bytes_after] = [before, after].map(|part| part.iter().map(|block| block.size).sum());
         let place = |recompute| Recompute { bytes_before, bytes_after, ..recompute };
         let continues = prefix.times.map(|times| Times { recompute: times.recompute.map(place), ..times });
-        Self { locations: locations.to_vec(), continues, ..self }
+        let stream = prefix.stream.clone().map(|stream| (stream, before.len()));
+        Self { locations: locations.to_vec(), continues, stream, ..self }
     }
 
     pub fn prefetch(keys: &[impl AsRef<[u8]>]) -> Self {
@@ -250,7 +260,7 @@ impl<'a> Operation<'a> {
     fn times(&self, defaults: &Defaults) -> Times {
         self.continues.unwrap_or_else(|| {
             let (began, timeout) = (Instant::now(), self.timeout.unwrap_or(defaults.timeout).min(LONGEST_TIME));
-            let bytes_after = if self.kind == Kind::LocatePrefix { self.expected_bytes } else { 0 };
+            let bytes_after = if self.kind.finds_prefix() { self.expected_bytes } else { 0 };
             let rate = self.recompute_rate.map_or(defaults.recompute_rate, NonZeroU64::new);
             let recompute = rate.map(|rate| Recompute { bytes_after, ..Recompute::at(rate) });
             Times { began, deadline: began + timeout, recompute }
@@ -318,6 +328,7 @@ impl<'a> Operation<'a> {
             buffer.spans.encrypt_with(secret);
         }
         let sizes: Vec<_> = self.buffers.iter().map(|buffer| buffer.spans.len() as u64).collect();
+        let stream = (kind == Kind::OpenLoad).then(Stream::default);
         let call = match kind {
             Kind::Exists | Kind::MatchPrefix => Call::Exists { keys, prefix: kind == Kind::MatchPrefix },
             Kind::ExistsLocally => Call::Identify { keys, prefix: false, readers: 0 },
@@ -325,8 +336,8 @@ impl<'a> Operation<'a> {
                 Call::Identify { keys, prefix: kind == Kind::PrefixOrigins, readers: self.readers }
             }
             Kind::Sizes => Call::Sizes { keys },
-            Kind::LocatePrefix => Call::LocatePrefix { keys },
-            Kind::ReadPrefix => Call::ReadPrefix { locations: self.locations, capacities: sizes },
+            Kind::LocatePrefix | Kind::OpenLoad => Call::LocatePrefix { keys, stream: stream.clone() },
+            Kind::ReadPrefix => Call::ReadPrefix { locations: self.locations, capacities: sizes, stream: self.stream },
             Kind::Prefetch => Call::Prefetch { keys },
             Kind::Locate => Call::Locate { key: keys[0] },
             Kind::Get | Kind::LoadPrefix => Call::Get { keys, capacities: sizes, prefix: kind == Kind::LoadPrefix },
@@ -347,7 +358,7 @@ impl<'a> Operation<'a> {
             Kind::Choose => Call::Choose { keys },
         };
         let call = if secrets.is_some() { call.encrypted()? } else { call };
-        Ok(Prepared { kind, times, group, call, buffers: self.buffers, secrets })
+        Ok(Prepared { kind, times, stream, group, call, buffers: self.buffers, secrets })
     }
 }
 

@@ -48,6 +48,11 @@ impl Transfer {
         self.blocks().bytes() >= BULK_BYTES
     }
 
+    /// Call it for each chunk that comes. True for the first, if the read is longer than that.
+    pub fn begins_to_flow(&self) -> bool {
+        matches!(&self.body, Body::Read(download) if download.begins_to_flow())
+    }
+
     /// Verifies a chunk and decodes it into the caller's buffer. Gives the read's outcome, once it has one.
     pub fn deliver(&self, header: &ChunkHeader, stored: &[u8]) -> Option<Result<(), Failure>> {
         let Body::Read(download) = &self.body else { return Some(Err(Failure::Refused(Refusal::Malformed))) };

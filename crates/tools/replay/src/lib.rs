@@ -19,6 +19,7 @@ mod store;
 mod surge;
 mod sweep;
 mod tenants;
+mod time_spent;
 mod traffic;
 mod victim;
 mod worker_fault;
@@ -35,6 +36,7 @@ use crate::{
     report::{FaultReport, Report},
     score::{ByNeed, Part, Resumed, Second, Share, Totals},
     surge::Surge,
+    time_spent::TimeSpent,
 };
 
 type Key = [u8; 16];
@@ -90,6 +92,7 @@ fn replay(args: &Args, bodies: &Bodies) -> anyhow::Result<Report> {
         lru_hit_bytes: lru[warmup..].iter().sum(),
         on_time_share: Share::of(outcomes, &lru[warmup..]),
         lost_bytes: Losses::of(&requests, &measured.outcomes, &lru, warmup),
+        time_spent: TimeSpent::of(outcomes),
         on_time_share_of_own_hits: control.as_ref().map(|control| Share::of(outcomes, &own_hits(control)[warmup..])),
         without_fault: control.as_ref().map(|control| Totals::of(&control.outcomes[warmup..])),
         fault: args.fault.zip(measured.struck).map(|(kind, Struck { sent, held })| FaultReport {

@@ -23,6 +23,8 @@ pub struct Links {
 #[derive(Clone, Copy, Serialize)]
 pub struct Use {
     pub mean: f64,
+    pub median: f64,
+    pub p90: f64,
     pub busiest: f64,
 }
 
@@ -52,8 +54,10 @@ impl Links {
         let could_carry = period.as_secs_f64() * link_bits as f64 / 8.0;
         let [sending, receiving] = [0, 1].map(|way| {
             let pairs = after.iter().zip(before);
-            let used: Vec<_> = pairs.map(|(now, then)| (now[way] - then[way]) as f64 / could_carry).collect();
-            Use { mean: used.iter().sum::<f64>() / used.len() as f64, busiest: used.into_iter().fold(0.0, f64::max) }
+            let mut used: Vec<_> = pairs.map(|(now, then)| (now[way] - then[way]) as f64 / could_carry).collect();
+            used.sort_by(f64::total_cmp);
+            let [median, p90, busiest] = [50, 90, 100].map(|percent| used[(used.len() * percent).div_ceil(100) - 1]);
+            Use { mean: used.iter().sum::<f64>() / used.len() as f64, median, p90, busiest }
         });
         Self { sending, receiving }
     }

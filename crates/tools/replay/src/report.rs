@@ -17,6 +17,7 @@ use crate::{
     score::{ByNeed, Part, Resumed, Second, Share, Times, Totals},
     servers::Servers,
     surge::SurgeReport,
+    time_spent::TimeSpent,
 };
 
 #[derive(Serialize)]
@@ -29,6 +30,7 @@ pub struct Report {
     /// Against a fault-free LRU cache of the same size. It is above 1 where eviction here does better than that.
     pub on_time_share: Share,
     pub lost_bytes: Losses,
+    pub time_spent: Option<TimeSpent>,
     /// Against all that kvkeep hit, on time or not, in the pass without the fault.
     pub on_time_share_of_own_hits: Option<Share>,
     pub without_fault: Option<Totals>,
@@ -66,8 +68,9 @@ pub fn percent(ratio: Option<f64>) -> String {
     ratio.map_or("n/a".into(), |ratio| format!("{:.1}%", ratio * 100.0))
 }
 
-pub fn link_use(Use { mean, busiest }: Use) -> String {
-    format!("{:.0}% used, the busiest {:.0}%", mean * 100.0, busiest * 100.0)
+pub fn link_use(Use { mean, median, p90, busiest }: Use) -> String {
+    let [mean, median, p90, busiest] = [mean, median, p90, busiest].map(|part| part * 100.0);
+    format!("{mean:.0}% used, the busiest {busiest:.0}% (median {median:.0}%, p90 {p90:.0}%)")
 }
 
 fn after(milliseconds: Option<f64>) -> String {
@@ -140,6 +143,7 @@ impl Report {
         let lost = self.lost_bytes.named().into_iter().filter(|(_, bytes)| *bytes > 0 && self.lru_hit_bytes > 0);
         let lost: Vec<_> = lost.map(|(cause, bytes)| format!("{:.2}% {cause}", of_lru(bytes))).collect();
         rows.extend((!lost.is_empty()).then(|| ("lost of LRU's", lost.join(", "))));
+        rows.extend(self.time_spent.iter().flat_map(TimeSpent::rows));
         if let Some(ByNeed { needed_it, others }) = self.fault.as_ref().and_then(|fault| fault.by_need.as_ref()) {
             for (name, times) in [("needed it", needed_it), ("did not", others)] {
                 rows.extend(times.iter().map(|Times { requests, p99_ms, max_ms, .. }| {

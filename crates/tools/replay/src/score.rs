@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use kvkeep::Waits;
 use kvkeep_cluster::percentile;
 use serde::Serialize;
 
@@ -26,6 +27,7 @@ pub struct Outcome {
     pub peer_bytes: u64,
     /// How long the hits may take, beyond the 100 ms that every load has.
     pub time_for_hits: Duration,
+    pub waits: Waits,
     pub wrong_bytes: u64,
     pub saved_blocks: u64,
     pub saved_bytes: u64,
@@ -42,7 +44,7 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    fn load_time(&self) -> Duration {
+    pub fn load_time(&self) -> Duration {
         self.load_ended.saturating_sub(self.due)
     }
 

@@ -1,12 +1,22 @@
 //! The two calls of the main job, as kvkeep's client makes them. A peer's client has the same shape.
 
-use std::{num::NonZeroU64, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeMap,
+    num::NonZeroU64,
+    sync::{Arc, Mutex},
+    thread,
+    time::Instant,
+};
 
 use anyhow::{Result, bail};
-use kvkeep::{Answer, Client, Error, Operation, Origin, PutOptions, Status};
+use kvkeep::{Answer, Client, Completion, Error, Operation, Origin, PutOptions, Status, Waits};
 use kvkeep_cluster::Worker;
 
 use crate::{Args, Key, victim::Victim};
+
+/// As in python/kvkeep/adapter/staging.py.
+const LANES: usize = 8;
+const BATCH_BYTES: usize = 32 << 20;
 
 pub struct Loaded {
     /// The leading blocks that the lookup found.
@@ -19,11 +29,20 @@ pub struct Loaded {
     pub needed_victim: bool,
     /// Of each hit, if the store says.
     pub origins: Vec<Origin>,
+    pub waits: Waits,
 }
 
 impl Loaded {
     pub fn ending_now(found: usize, hits: usize, cut_short: bool) -> Self {
-        Self { found, hits, ended: Instant::now(), cut_short, needed_victim: false, origins: Vec::new() }
+        Self {
+            found,
+            hits,
+            ended: Instant::now(),
+            cut_short,
+            needed_victim: false,
+            origins: Vec::new(),
+            waits: Waits::default(),
+        }
     }
 }
 
@@ -52,27 +71,46 @@ impl Kvkeep {
     }
 }
 
-/// The two steps that the engines' adapters take, which share one deadline.
-fn locate_and_read(client: &Client, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Loaded, Error> {
+/// A streaming load, as the engines' adapters make it for a GPU: each of a few lanes reads the next batch when it is free.
+fn stream(client: &Client, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Loaded, Error> {
     let is_unavailable = |gap: &Answer| gap.status == Status::Unavailable;
-    let located = client.run(Operation::locate_prefix(keys))?;
-    let found = located.prefix.len();
-    let gap = located.answers?.get(found).copied();
-    if found == 0 {
-        return Ok(Loaded::ending_now(0, 0, gap.as_ref().is_some_and(is_unavailable)));
+    let mut open = Operation::open_load(keys);
+    open.expected_bytes = buffers.iter().map(|buffer| buffer.len() as u64).sum();
+    let Completion { answers, prefix, mut waits, .. } = client.run(open)?;
+    let (found, mut gap) = (prefix.len(), answers?.get(prefix.len()).copied());
+    let batch = (BATCH_BYTES / buffers.first().map_or(1, |buffer| buffer.len())).max(1);
+    let (batches, reads) = (Mutex::new(buffers[..found].chunks_mut(batch).enumerate()), Mutex::new(BTreeMap::new()));
+    let lane = || {
+        while let Some((number, buffers)) = { batches.lock().unwrap().next() } {
+            let sinks = buffers.iter_mut().map(|buffer| &mut buffer[..]);
+            let read = client.run(Operation::read_prefix(&prefix, number * batch, sinks));
+            reads.lock().unwrap().insert(number, read);
+        }
+    };
+    thread::scope(|scope| {
+        (1..found.div_ceil(batch).min(LANES)).for_each(|_| _ = scope.spawn(lane));
+        lane();
+    });
+    let mut origins = Vec::new();
+    for read in reads.into_inner().unwrap().into_values() {
+        let read = read?;
+        let hits = read.leading_hits();
+        waits += read.waits;
+        origins.extend(&read.origins[..hits]);
+        if let Some(&answer) = read.answers?.get(hits) {
+            gap = Some(answer);
+            break;
+        }
     }
-    let sinks = buffers[..found].iter_mut().map(|buffer| &mut buffer[..]);
-    let read = client.run(Operation::read_prefix(&located.prefix, 0, sinks))?;
-    let hits = read.leading_hits();
-    let cut_short = read.answers?.get(hits).or(gap.as_ref()).is_some_and(is_unavailable);
-    Ok(Loaded { origins: read.origins, ..Loaded::ending_now(found, hits, cut_short) })
+    let loaded = Loaded::ending_now(found, origins.len(), gap.as_ref().is_some_and(is_unavailable));
+    Ok(Loaded { origins, waits, ..loaded })
 }
 
 impl Store for Kvkeep {
     fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]], recompute_rate: Option<NonZeroU64>) -> Result<Loaded> {
         let client = self.worker.client()?;
         let held = self.victim.as_ref().map_or_else(Vec::new, |victim| victim.is_known_to_hold(keys));
-        let loaded = match locate_and_read(&client.with_recompute_rate(recompute_rate), keys, buffers) {
+        let loaded = match stream(&client.with_recompute_rate(recompute_rate), keys, buffers) {
             Err(Error::Closed) => Loaded::ending_now(0, 0, true),
             loaded => loaded?,
         };

@@ -9,7 +9,7 @@ use std::{
 
 use kvkeep_catalog::Name;
 use kvkeep_client_core::{
-    Answer, Call, CallId, Effect, Failure, Location, Machine, Outcome, PutOptions, Recompute, Settings, Status,
+    Answer, Call, CallId, Effect, Failure, Location, Machine, Outcome, PutOptions, Recompute, Settings, Status, Stream,
     encryption::{self, Secret},
 };
 use kvkeep_protocol::{
@@ -38,6 +38,8 @@ pub struct ClientHost {
     calls: BTreeMap<CallId, Pending>,
     locations: Vec<Location>,
     alarm: Option<Time>,
+    /// How many of its removes have ended.
+    removals: u64,
     /// The answers of the calls that the final audit makes.
     pub audited: Vec<(Name, Status)>,
 }
@@ -46,6 +48,8 @@ struct Pending {
     call: Call,
     began: Moment,
     began_at: Duration,
+    /// Its client's, as it began.
+    removals: u64,
     /// For a load whose caller could recompute it, by its client's clock.
     due: Option<Time>,
     /// One for each answer.
@@ -122,7 +126,14 @@ impl World {
         }
         self.clients.insert(
             host,
-            ClientHost { machine, calls: BTreeMap::new(), locations: Vec::new(), alarm: None, audited: Vec::new() },
+            ClientHost {
+                machine,
+                calls: BTreeMap::new(),
+                locations: Vec::new(),
+                alarm: None,
+                removals: 0,
+                audited: Vec::new(),
+            },
         );
         self.keep_calling(host);
     }
@@ -206,18 +217,25 @@ impl World {
                 // A get may be paused for any time between its halves, and then asks the node with no new lookup.
                 Call::Read { capacity: location.size, ends_a_get: location.object.0[0] % 2 == 0, location }
             }
-            (14..=15, _) if self.plan.packs => Call::LocatePrefix { keys },
+            (14..=15, _) if self.plan.packs => {
+                Call::LocatePrefix { keys, stream: self.plan.streams.then(Stream::default) }
+            }
             _ => Call::Get { keys, capacities: sizes, prefix },
         }
     }
 
     pub fn call(&mut self, host: HostId, call: Call, timeout: Duration) {
         let began = self.oracle.moment();
+        self.call_since(host, call, timeout, began);
+    }
+
+    /// The call may give whatever its keys have held since it `began`.
+    fn call_since(&mut self, host: HostId, call: Call, timeout: Duration, began: Moment) {
         let keys = match &call {
             Call::Exists { keys, .. }
             | Call::Sizes { keys }
             | Call::Identify { keys, .. }
-            | Call::LocatePrefix { keys }
+            | Call::LocatePrefix { keys, .. }
             | Call::Prefetch { keys }
             | Call::Get { keys, .. }
             | Call::Choose { keys }
@@ -269,6 +287,7 @@ impl World {
                 call,
                 began,
                 began_at: self.now,
+                removals: client.removals,
                 due,
                 names,
                 secrets,
@@ -321,7 +340,7 @@ impl World {
                 }
                 Effect::Tell(node, news) => self.tell_node(host, &node, news),
                 Effect::Ping(node) => self.ping(host, node),
-                Effect::Width(..) | Effect::PurgeLocalCache(..) | Effect::Disconnect(_) => {}
+                Effect::Width(..) | Effect::Waited(..) | Effect::PurgeLocalCache(..) | Effect::Disconnect(_) => {}
                 Effect::Stop(job) => self.stop_job(host, job),
                 Effect::Done(id, outcome) => self.done(host, id, outcome.expect("no call here is a mistake")),
             }
@@ -348,11 +367,35 @@ impl World {
         for (&name, location) in lookup.names.iter().zip(&locations) {
             self.oracle.check_hit(name, began, Some(location.object));
         }
+        if let Call::LocatePrefix { stream: Some(stream), .. } = &lookup.call {
+            return self.read_stream(host, stream, lookup, &locations);
+        }
         locations.drain(..self.rng.random_range(0..=locations.len() / 2));
         let capacities = locations.iter().map(|location| location.size).collect();
         self.step(host, Duration::ZERO, move |world| {
             if world.stormy {
-                world.call(host, Call::ReadPrefix { locations, capacities }, Duration::from_secs(1));
+                world.call(host, Call::ReadPrefix { locations, capacities, stream: None }, Duration::from_secs(1));
+            }
+        });
+    }
+
+    /// Reads a stream in batches, at once or after holding it. Only a load that is under way may give what has since been removed,
+    /// and never what its own client has removed.
+    fn read_stream(&mut self, host: HostId, stream: &Stream, lookup: &Pending, locations: &[Location]) {
+        let (size, is_held) = (self.rng.random_range(1..=4), self.rng.random_ratio(1, 3));
+        let (began, removals, opened) = (lookup.began, lookup.removals, self.clock(host));
+        let pause = if is_held { Duration::from_millis(1500) } else { self.up_to(Duration::from_millis(100)) };
+        let (stream, locations) = (stream.clone(), locations.to_vec());
+        self.step(host, pause, move |world| {
+            let is_one_call =
+                world.clock(host) - opened < Duration::from_secs(1) && world.clients[&host].removals == removals;
+            probe::reached(if is_one_call { "sim: read a stream" } else { "sim: read a stream that was held" });
+            for (batch, locations) in locations.chunks(size).enumerate().filter(|_| world.stormy).collect::<Vec<_>>() {
+                let capacities = locations.iter().map(|location| location.size).collect();
+                let stream = Some((stream.clone(), batch * size));
+                let call = Call::ReadPrefix { locations: locations.to_vec(), capacities, stream };
+                let began = if is_one_call { began } else { world.oracle.moment() };
+                world.call_since(host, call, Duration::from_secs(1), began);
             }
         });
     }
@@ -373,6 +416,7 @@ impl World {
         tracing::debug!(?id, ?outcome);
         let client = self.clients.get_mut(&host).expect("it is up");
         let pending = client.calls.remove(&id).expect("a call ends once");
+        client.removals += u64::from(matches!(pending.call, Call::Remove { .. }));
         assert!(pending.open_locally.is_empty(), "the local cache may touch a buffer after its call");
         let outcome = match self.plan.encrypts {
             true => encryption::decrypted(Ok(outcome), pending.secrets.clone()).expect("it was no mistake"),

@@ -90,6 +90,8 @@ pub struct Plan {
     pub saves_again: bool,
     /// Whether neighbouring blocks have one size, so that saves pack them into runs, and prompts branch.
     pub packs: bool,
+    /// Whether a prefix that is read in parts is a streaming load.
+    pub streams: bool,
     /// Whether the clients encrypt, and peers forge.
     pub encrypts: bool,
     /// Whether every prompt begins with the same two blocks, as with a system prompt, and then goes its own way.
@@ -140,6 +142,7 @@ impl Plan {
             keeps: false,
             saves_again: false,
             packs: false,
+            streams: false,
             encrypts: false,
             shares_a_head: false,
             racks: 0,

@@ -123,7 +123,10 @@ impl Machine {
             }
             FromMaster::Purged(purge) => match group.empty_masters.get_mut(&connection) {
                 Some(held_back) => *held_back = Some(purge),
-                None => self.process.effects.push(Effect::PurgeLocalCache(group.cluster, purge)),
+                None => {
+                    self.process.removals += 1;
+                    self.process.effects.push(Effect::PurgeLocalCache(group.cluster, purge));
+                }
             },
             FromMaster::TryToReach(disk, node) => {
                 self.disks.extend((number > 0).then_some((disk, number)));
@@ -144,7 +147,7 @@ impl Machine {
             Some(_) => group.empty_masters.remove(&connection).flatten(),
             None => group.empty_masters.entry(connection).or_default().and(None),
         };
-        let purges = held_back.into_iter().chain(announce.purged);
+        let purges = held_back.into_iter().chain(announce.purged).inspect(|_| self.process.removals += 1);
         effects.extend(purges.map(|purge| Effect::PurgeLocalCache(group.cluster, purge)));
         group.masters.announced(self.process.now, connection, announce, effects);
         self.advance_searches();

@@ -317,7 +317,7 @@ fn a_held_location_is_read_only_while_its_key_holds_that_object() {
             stage.answer(Reply::Found(vec![hit(1, MIB, &[1])]));
             let Some(Ok(Outcome::Located(location))) = stage.result(call).cloned() else { panic!() };
             let call = stage.start(match is_prefix {
-                true => Call::ReadPrefix { locations: vec![location], capacities: vec![MIB] },
+                true => Call::ReadPrefix { locations: vec![location], capacities: vec![MIB], stream: None },
                 false => Call::Read { location, capacity: MIB, ends_a_get: false },
             });
             assert!(stage.running.is_empty());

@@ -12,4 +12,5 @@ mod reports;
 mod runs;
 mod saves;
 mod stage;
+mod streams;
 mod waiting;

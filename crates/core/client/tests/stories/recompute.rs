@@ -223,7 +223,7 @@ fn a_load_is_due_by_what_it_found_and_not_by_the_size_of_its_buffer() {
 
 #[test]
 fn a_load_of_unknown_size_waits_for_its_lookup_only_while_it_could_catch_up() {
-    for locate in [Call::Locate { key: keys(1)[0] }, Call::LocatePrefix { keys: keys(3) }] {
+    for locate in [Call::Locate { key: keys(1)[0] }, Call::LocatePrefix { keys: keys(3), stream: None }] {
         let mut stage = Stage::new();
         let call = stage.machine.start_against(stage.now, locate, Duration::from_secs(60), Some(recompute())).unwrap();
         stage.wait_ms(499);
@@ -247,7 +247,7 @@ fn no_read_is_due_after_its_load_has_ended_however_large_the_buffers_before_it()
 /// B1803.
 #[test]
 fn a_lookup_may_take_until_a_load_of_the_expected_size_is_due() {
-    let (prefix, lone) = (Call::LocatePrefix { keys: keys(30) }, Call::Sizes { keys: keys(1) });
+    let (prefix, lone) = (Call::LocatePrefix { keys: keys(30), stream: None }, Call::Sizes { keys: keys(1) });
     for (locate, bytes_after, ends_ms) in [(&prefix, 0, 3100), (&prefix, 20 * MIB, 2100), (&lone, 0, 500)] {
         let mut stage = Stage::new();
         load(&mut stage, 1);
@@ -265,7 +265,7 @@ fn a_lookup_may_take_until_a_load_of_the_expected_size_is_due() {
 #[test]
 fn a_long_prefixs_second_lookup_follows_a_slow_first() {
     let (mut stage, batch) = (Stage::new(), kvkeep_protocol::limits::max_lookup_keys(true));
-    let locate = Call::LocatePrefix { keys: keys(batch + 1) };
+    let locate = Call::LocatePrefix { keys: keys(batch + 1), stream: None };
     let call = stage.machine.start_against(stage.now, locate, Duration::from_secs(60), Some(recompute())).unwrap();
     stage.collect();
     stage.wait_ms(300);

@@ -24,6 +24,8 @@ pub struct Stage {
     pub pinged: Vec<Address>,
     pub disconnected: Vec<Address>,
     pub told: Vec<(Address, HolderNews)>,
+    /// Of all loads so far.
+    pub waits: Waits,
     has_local_cache: bool,
     /// The sizes of each put.
     sizes: Vec<(CallId, Vec<u64>)>,
@@ -114,6 +116,7 @@ impl Stage {
             pinged,
             disconnected,
             told,
+            waits: Waits::default(),
             has_local_cache: false,
             sizes,
             done,
@@ -136,6 +139,7 @@ impl Stage {
                 Effect::Ping(node) => self.pinged.push(node),
                 Effect::Tell(node, news) => self.told.push((node, news)),
                 Effect::PurgeLocalCache(..) => {}
+                Effect::Waited(_, waits) => self.waits += waits,
                 Effect::Width(_, width) => self.width = width,
                 Effect::Disconnect(node) => self.disconnected.push(node),
                 Effect::Plan(call) => {

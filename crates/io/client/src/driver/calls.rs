@@ -9,7 +9,7 @@ use std::{
 };
 
 use kvkeep_client_core::{
-    Call, CallError, CallId, Location, Origin, Outcome, Recompute,
+    Call, CallError, CallId, Location, Origin, Outcome, Recompute, Stream, Waits,
     chunks::Encoding,
     encryption::{self, Secret},
 };
@@ -38,6 +38,8 @@ pub(super) struct Pending {
     pub origins: Vec<Origin>,
     pub kind: Kind,
     times: Times,
+    stream: Option<Stream>,
+    pub waits: Waits,
     pub patience: Patience,
     on_done: OnDone,
 }
@@ -46,7 +48,7 @@ impl Driver {
     /// The buffers' memory must stay valid until `on_done` is called, or [`Driver::cancel`] has returned.
     pub fn submit(
         self: &Arc<Self>,
-        Prepared { kind, times, group, call, buffers, secrets }: Prepared,
+        Prepared { kind, times, stream, group, call, buffers, secrets }: Prepared,
         on_done: OnDone,
     ) -> Result<CallId, Error> {
         let origins = vec![Origin::Node; buffers.len()];
@@ -83,6 +85,8 @@ impl Driver {
             origins,
             kind,
             times,
+            stream,
+            waits: Waits::default(),
             patience,
             on_done,
         };
@@ -102,6 +106,13 @@ impl Driver {
         self.carry_out(state);
     }
 
+    pub fn close_stream(self: &Arc<Self>, stream: &Stream) {
+        let mut state = self.lock();
+        state.note_progress(self.now());
+        state.machine.close_stream(self.now(), stream);
+        self.carry_out(state);
+    }
+
     /// A save, a prefetch and `exists_locally` first wait for the local cache's writes, so that they agree with each other.
     pub(super) fn complete(
         self: &Arc<Self>,
@@ -111,7 +122,7 @@ impl Driver {
         local: Option<&Local>,
     ) {
         let objects = match (&result, pending.kind) {
-            (_, Kind::LocatePrefix) => None,
+            (_, kind) if kind.finds_prefix() => None,
             (Ok(Outcome::Identified(objects)), _) => {
                 Some(objects.iter().map(|object| object.as_ref().ok().map(Location::blocks)).collect())
             }
@@ -156,7 +167,14 @@ impl Pending {
                 Owner::Vector(vector) => Some(vector),
                 Owner::Caller | Owner::Shared(_) => None,
             });
-            (self.on_done)(Completion::new(call.into(), (self.kind, self.times), result, origins, vectors.collect()));
+            (self.on_done)(Completion::new(
+                call.into(),
+                (self.kind, self.times, self.stream),
+                self.waits,
+                result,
+                origins,
+                vectors.collect(),
+            ));
         }));
     }
 }

@@ -28,6 +28,7 @@ impl Driver {
                 self.on_session(session, |state| state.machine.heard(node, Sign::Bytes));
                 let on_event = |event| match event {
                     Event::Ended(id, outcome) => self.transferred(id, outcome),
+                    Event::Flowing(id) => self.on_session(session, |state| state.machine.flowing(self.now(), id)),
                     Event::Queued(id, backlog) => {
                         self.on_session(session, |state| state.machine.queued(self.now(), id, backlog))
                     }

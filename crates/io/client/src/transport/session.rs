@@ -32,6 +32,8 @@ use crate::transfer::{Body, Transfer};
 pub(crate) enum Event {
     /// Not for a transfer that was stopped first.
     Ended(TransferId, Result<(), Failure>),
+    /// The first of a read's several chunks has come.
+    Flowing(TransferId),
     Queued(TransferId, Backlog),
     Referred(TransferId, Backlog, Vec<Holder>),
     Ponged,
@@ -167,6 +169,9 @@ impl Session {
                     lane.body(stored).await?;
                     self.has_moved.store(true, Relaxed);
                     let transfer = self.state().transfers.get(&header.transfer).cloned();
+                    if transfer.as_ref().is_some_and(|transfer| transfer.begins_to_flow()) {
+                        on_event(Event::Flowing(header.transfer));
+                    }
                     let outcome = transfer.and_then(|transfer| transfer.deliver(&header, stored));
                     outcome.into_iter().for_each(|outcome| on_event(Event::Ended(header.transfer, outcome)));
                 }

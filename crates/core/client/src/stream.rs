@@ -1,0 +1,119 @@
+//! A streaming load: one lookup, and then reads that are given buffers as those come free.
+//!
+//! It is one call, from its lookup until it is closed or its deadline comes. So, like any get, it gives what its keys held at
+//! the lookup, and a removal that is confirmed meanwhile is concurrent with it. It must not serve as a location that is held,
+//! though. Its reads look their keys up again once it has been left idle, or its client has learnt of a removal or a purge.
+//!
+//! The reads are one prefix. A gap in one ends all that lie behind it, and only the first under way decides when the head is due.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use kvkeep_protocol::{
+    Time,
+    probe::{self, Guard},
+};
+
+use crate::CallId;
+
+/// Far longer than a caller takes to empty a buffer.
+const HELD_AFTER: Duration = Duration::from_secs(1);
+
+/// What the calls of one streaming load share.
+#[derive(Clone, Debug, Default)]
+pub struct Stream(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    /// Its client's [count of removals](crate::context::Process::removals) as the lookup began, while that lookup may be used.
+    removals: Option<u64>,
+    last_active: Time,
+    /// The calls under way, by their first blocks.
+    calls: BTreeSet<(usize, CallId)>,
+    /// The first block that will not be loaded, and the bytes before it.
+    gap: Option<(usize, u64)>,
+    /// The bytes up to the end of the last read so far.
+    asked_bytes: u64,
+}
+
+/// One call's place in a stream.
+pub(crate) struct Member {
+    stream: Stream,
+    first: usize,
+    call: CallId,
+}
+
+impl Stream {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap()
+    }
+
+    /// Its lookup begins.
+    pub(crate) fn open(self, now: Time, removals: u64, call: CallId) -> Member {
+        *self.state() = State { removals: Some(removals), last_active: now, ..State::default() };
+        self.join(0, 0, call)
+    }
+
+    /// Whether a read that begins now may go by the first lookup.
+    pub(crate) fn is_current(&self, now: Time, removals: u64) -> bool {
+        let mut state = self.state();
+        let was_held = state.calls.is_empty() && now - state.last_active >= HELD_AFTER;
+        state.removals.take_if(|at_lookup| (was_held || *at_lookup != removals) && !probe::broken(Guard::HeldStreams));
+        state.removals.is_some()
+    }
+
+    /// A read begins at this block, and ends so many bytes into the prefix.
+    pub(crate) fn join(self, first: usize, end_bytes: u64, call: CallId) -> Member {
+        let mut state = self.state();
+        state.calls.insert((first, call));
+        state.asked_bytes = state.asked_bytes.max(end_bytes);
+        drop(state);
+        Member { stream: self, first, call }
+    }
+
+    /// Nothing is loaded from this block on, which has so many bytes before it. Gives the calls that must hear of that.
+    pub(crate) fn end_at(&self, block: usize, bytes: u64) -> Vec<CallId> {
+        let mut state = self.state();
+        if state.gap.is_some_and(|(gap, _)| gap <= block) {
+            return Vec::new();
+        }
+        state.gap = Some((block, bytes));
+        state.calls.iter().map(|&(_, call)| call).collect()
+    }
+}
+
+impl Member {
+    /// As [`Stream::end_at`], for a block counted from this call's first.
+    pub fn end_at(&self, index: usize, bytes: u64) -> Vec<CallId> {
+        self.stream.end_at(self.first + index, bytes)
+    }
+
+    pub fn is_behind_a_gap(&self) -> bool {
+        self.stream.state().gap.is_some_and(|(gap, _)| gap <= self.first)
+    }
+
+    /// The bytes before the stream's gap, if it has one.
+    pub fn most_bytes(&self) -> u64 {
+        self.stream.state().gap.map_or(u64::MAX, |(_, bytes)| bytes)
+    }
+
+    pub fn asked_bytes(&self) -> u64 {
+        self.stream.state().asked_bytes
+    }
+
+    /// Whether no earlier block is being read.
+    pub fn leads(&self) -> bool {
+        self.stream.state().calls.first().is_some_and(|&(first, _)| first == self.first)
+    }
+
+    /// Gives the call that leads from now on.
+    pub fn leave(self, now: Time) -> Option<CallId> {
+        let mut state = self.stream.state();
+        state.calls.remove(&(self.first, self.call));
+        state.last_active = now;
+        state.calls.first().map(|&(_, call)| call)
+    }
+}
