@@ -34,12 +34,12 @@ const HELD_LOCATIONS: usize = 16;
 const EQUAL_BLOCKS: u8 = 12;
 
 pub struct ClientHost {
-    machine: Machine,
+    pub machine: Machine,
     calls: BTreeMap<CallId, Pending>,
     locations: Vec<Location>,
     alarm: Option<Time>,
     /// How many of its removes have ended.
-    removals: u64,
+    pub removals: u64,
     /// The answers of the calls that the final audit makes.
     pub audited: Vec<(Name, Status)>,
 }
@@ -97,6 +97,10 @@ impl ClientHost {
         Some((pending.names[buffer], pending.began))
     }
 
+    pub fn has_call(&self, call: CallId) -> bool {
+        self.calls.contains_key(&call)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.calls.is_empty()
     }
@@ -135,6 +139,10 @@ impl World {
                 audited: Vec::new(),
             },
         );
+        if self.membership.is_some() {
+            // The client's one machine may be in another group's world now.
+            return self.step(host, Duration::ZERO, move |world| world.keep_calling(host));
+        }
         self.keep_calling(host);
     }
 
@@ -163,7 +171,7 @@ impl World {
         }
     }
 
-    fn any_keys(&mut self) -> Vec<KeyDigest> {
+    pub fn any_keys(&mut self) -> Vec<KeyDigest> {
         // Low keys are the popular ones. Both tenants use the same digests, so only the tenant keeps them apart.
         let popular = self.rng.random_range(1..=self.plan.keys);
         let first = self.rng.random_range(0..popular);
@@ -277,9 +285,11 @@ impl World {
         let secrets = names.iter().filter_map(|&name| self.secret_of(name)).collect();
         let as_stored =
             if self.plan.encrypts { call.clone().encrypted().expect("it is well formed") } else { call.clone() };
-        let client = self.clients.get_mut(&host).expect("it is up");
-        client.machine.set_own_disk(own_disk);
-        let id = client.machine.start_against(now, as_stored, timeout, recompute).expect("the call is well formed");
+        let (group, client) = (self.group(), self.clients.get_mut(&host).expect("it is up"));
+        if group == 0 {
+            client.machine.set_own_disk(own_disk);
+        }
+        let id = client.machine.start_in(now, group, as_stored, timeout, recompute).expect("the call is well formed");
         tracing::debug!(?id, ?call);
         client.calls.insert(
             id,
@@ -312,43 +322,49 @@ impl World {
                 }
             });
         }
-        for effect in effects {
-            match effect {
-                Effect::Send(connection, message) => self.send_up(connection, message),
-                Effect::Plan(call) => self.plan_put(host, call),
-                Effect::TryLocalCache(call, objects, _) => {
-                    for (buffer, blocks) in objects {
-                        let pending = self.clients.get_mut(&host).and_then(|it| it.calls.get_mut(&call));
-                        pending.expect("it began").open_locally.extend(buffer..buffer + blocks.count());
-                        self.try_local_cache(host, (call, buffer), blocks);
-                    }
-                }
-                Effect::LeaveLocalCache(call, buffers) => {
-                    let pending = self.clients.get_mut(&host).and_then(|it| it.calls.get_mut(&call));
-                    pending.expect("it has not ended").open_locally.retain(|buffer| !buffers.contains(buffer));
-                }
-                Effect::Start(job) => {
-                    let mut body = None;
-                    if let DataRequest::Write(write) = &job.begin.request {
-                        let pending = &self.clients[&host].calls[&job.call];
-                        let values = &pending.values[job.buffer..][..write.blocks.count()].to_vec();
-                        self.oracle.putting(write, values);
-                        let stored = body.insert(self.encode(write, values));
-                        self.local_cache.insert(write.blocks.object, stored.clone());
-                    }
-                    self.start_job(host, job, body);
-                }
-                Effect::Tell(node, news) => self.tell_node(host, &node, news),
-                Effect::Ping(node) => self.ping(host, node),
-                Effect::Width(..) | Effect::Waited(..) | Effect::PurgeLocalCache(..) | Effect::Disconnect(_) => {}
-                Effect::Stop(job) => self.stop_job(host, job),
-                Effect::Done(id, outcome) => self.done(host, id, outcome.expect("no call here is a mistake")),
-            }
+        let process = self.process(host);
+        if let Some(membership) = &mut self.membership {
+            return membership.effects.extend(effects.into_iter().map(|effect| (process, effect)));
         }
+        effects.into_iter().for_each(|effect| self.carry_out_for_client(host, effect));
         if let Some(client) = self.clients.get(&host)
             && let Some(due) = client.calls.values().filter_map(|pending| pending.due).min()
         {
             assert!(client.machine.wake_at().is_some_and(|at| at <= due), "a load would sleep past its time");
+        }
+    }
+
+    pub fn carry_out_for_client(&mut self, host: HostId, effect: Effect) {
+        match effect {
+            Effect::Send(connection, message) => self.send_up(connection, message),
+            Effect::Plan(call) => self.plan_put(host, call),
+            Effect::TryLocalCache(call, objects, _) => {
+                for (buffer, blocks) in objects {
+                    let pending = self.clients.get_mut(&host).and_then(|it| it.calls.get_mut(&call));
+                    pending.expect("it began").open_locally.extend(buffer..buffer + blocks.count());
+                    self.try_local_cache(host, (call, buffer), blocks);
+                }
+            }
+            Effect::LeaveLocalCache(call, buffers) => {
+                let pending = self.clients.get_mut(&host).and_then(|it| it.calls.get_mut(&call));
+                pending.expect("it has not ended").open_locally.retain(|buffer| !buffers.contains(buffer));
+            }
+            Effect::Start(job) => {
+                let mut body = None;
+                if let DataRequest::Write(write) = &job.begin.request {
+                    let pending = &self.clients[&host].calls[&job.call];
+                    let values = &pending.values[job.buffer..][..write.blocks.count()].to_vec();
+                    self.oracle.putting(write, values);
+                    let stored = body.insert(self.encode(write, values));
+                    self.local_cache.insert(write.blocks.object, stored.clone());
+                }
+                self.start_job(host, job, body);
+            }
+            Effect::Tell(node, news) => self.tell_node(host, &node, news),
+            Effect::Ping(node) => self.ping(host, node),
+            Effect::Width(..) | Effect::Waited(..) | Effect::PurgeLocalCache(..) | Effect::Disconnect(_) => {}
+            Effect::Stop(job) => self.stop_job(host, job),
+            Effect::Done(id, outcome) => self.done(host, id, outcome.expect("no call here is a mistake")),
         }
     }
 
@@ -425,7 +441,7 @@ impl World {
         let answers = match outcome {
             Outcome::Answers(answers) => answers,
             Outcome::Identified(found) => return self.read_part(host, &pending, found),
-            Outcome::Chosen(_) => return,
+            Outcome::Chosen(_) => unreachable!("no one world makes a choice"),
             Outcome::Located(location) => {
                 self.oracle.check_hit(pending.names[0], pending.began, Some(location.object));
                 client.locations.insert(0, location);

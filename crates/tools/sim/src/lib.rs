@@ -12,6 +12,7 @@ mod core_thread;
 mod dialler;
 mod false_marks;
 mod faults;
+mod groups;
 mod hot_spares;
 mod links;
 mod local_cache;
@@ -55,7 +56,10 @@ pub use plan::Plan;
 pub use saved_again::run_saved_again;
 pub use walls::{DiskChange, run_walls};
 
-use crate::world::World;
+use crate::{
+    groups::Groups,
+    world::{World, name_hosts_in},
+};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Report {
@@ -70,12 +74,17 @@ pub struct Report {
 /// Runs one plan with these guards broken.
 pub fn run(plan: Plan, broken: &[Guard]) -> Report {
     probe::set_broken(broken);
-    let mut world = World::new(plan);
-    let ran = panic::catch_unwind(AssertUnwindSafe(|| {
-        world.boot();
-        world.run_for(world.plan.faults_for);
-        world.recover_and_audit();
+    let mut worlds = if plan.groups > 1 { groups::worlds(plan) } else { vec![World::new(plan)] };
+    let ran = panic::catch_unwind(AssertUnwindSafe(|| match &mut worlds[..] {
+        [world] => {
+            world.boot();
+            world.run_for(world.plan.faults_for);
+            world.recover_and_audit();
+        }
+        worlds => Groups::new(worlds).run(),
     }));
+    name_hosts_in(0, 0);
+    let world = worlds.iter_mut().min_by_key(|world| world.oracle.violation.is_none()).expect("there is one");
     if let Err(panic) = ran {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         world.oracle.violate(Promise::NoCrash, text.unwrap_or("panicked").to_owned());

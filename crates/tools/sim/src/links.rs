@@ -236,6 +236,9 @@ impl World {
 
     /// `None` is the end of the connection.
     pub fn hear_master(&mut self, host: HostId, id: ConnectionId, message: Option<FromMaster>) {
+        if self.clients.contains_key(&host) && self.membership.is_some() {
+            return self.client_hears_group(host, id, message);
+        }
         if self.clients.contains_key(&host) {
             return self.drive_client(host, |client, now| match message {
                 Some(message) => client.received(now, id, message),

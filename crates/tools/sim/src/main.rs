@@ -60,6 +60,10 @@ struct Args {
     /// Rolls servers to later releases and back, and finishes the upgrades.
     #[arg(long, conflicts_with_all = ["emptied", "neighbour"])]
     upgrades: bool,
+    /// Runs so many groups, with clients whose lists of them differ and change.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
+    #[arg(conflicts_with_all = ["turn_back", "emptied", "neighbour", "without_volumes", "lender_first", "upgrades"])]
+    groups: u8,
     /// How much a replay prints. At `debug`, every message and log entry.
     #[arg(long, default_value = "info")]
     log: tracing::Level,
@@ -94,7 +98,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let mut out = std::io::stdout();
     let seeds = args.replay.map_or(args.from..args.from + args.seeds, |seed| seed..seed + 1);
     let plan = |seed| {
-        let plan = Plan { upgrades: args.upgrades, ..Plan::from_seed(seed) };
+        let plan = Plan { upgrades: args.upgrades, groups: args.groups.into(), ..Plan::from_seed(seed) };
         let plan = if args.lender_first { plan.lender_first() } else { plan };
         let plan = Plan { pins_often: args.pins, keeps: args.keeps, saves_again: args.save_again, ..plan };
         let plan = Plan { encrypts: args.encrypt, copies_files: args.copy_files, ..plan };

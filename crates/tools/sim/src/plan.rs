@@ -10,6 +10,8 @@ use crate::Fault;
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub seed: u64,
+    /// Each has these masters and nodes, and faults of its own.
+    pub groups: usize,
     pub masters: usize,
     /// Disks, which may share a node.
     pub nodes: usize,
@@ -114,6 +116,7 @@ impl Plan {
         let share = any(rng, &[0.15, 0.3, 0.6, 1.0]);
         let plan = Self {
             seed,
+            groups: 1,
             masters: any(rng, &[1, 3, 3, 3, 3, 3, 5]),
             nodes: rng.random_range(1..=4),
             clients: rng.random_range(2..=4),

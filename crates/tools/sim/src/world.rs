@@ -4,6 +4,7 @@
 //! frozen, or while the link that it must cross is cut.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     time::Duration,
@@ -18,6 +19,7 @@ use crate::{
     bursts::Spells,
     clients::ClientHost,
     dialler::Dialler,
+    groups::Membership,
     links::Links,
     masters::MasterHost,
     neighbour::Neighbour,
@@ -83,6 +85,8 @@ pub struct World {
     pub rollout: Rollout,
     pub clusters: Clusters,
     pub neighbour: Option<Box<Neighbour>>,
+    /// If it is one group of several.
+    pub membership: Option<Membership>,
     /// Without a neighbour there are none, and a process hears every master.
     pub diallers: BTreeMap<HostId, Dialler>,
     /// False once the faults have stopped.
@@ -98,8 +102,26 @@ pub struct World {
     scheduled: u64,
 }
 
+thread_local! {
+    /// The group whose world is running, and its first client.
+    static NAMING: Cell<(usize, HostId)> = const { Cell::new((0, 0)) };
+}
+
+/// Each group's servers have addresses of their own, and a client has the same in all.
+pub fn name_hosts_in(group: usize, first_client: HostId) {
+    NAMING.set((group, first_client));
+}
+
 pub fn address(host: HostId) -> Address {
-    format!("host:{host}").as_str().into()
+    match NAMING.get() {
+        (group @ 1.., first_client) if host < first_client => format!("group{group}:{host}").as_str().into(),
+        _ => format!("host:{host}").as_str().into(),
+    }
+}
+
+pub fn group_at(address: &Address) -> usize {
+    let number = address.as_str().strip_prefix("group").and_then(|rest| rest.split_once(':'));
+    number.map_or(0, |(number, _)| number.parse().expect("the simulator made this address"))
 }
 
 pub fn host_at(address: &Address) -> HostId {
@@ -131,6 +153,7 @@ impl World {
             rollout: Rollout::default(),
             clusters: Clusters::default(),
             neighbour: None,
+            membership: None,
             diallers: BTreeMap::new(),
             stormy: true,
             bad_master: None,
@@ -345,26 +368,33 @@ impl World {
     pub fn run_for(&mut self, span: Duration) {
         let end = self.now + span;
         while self.oracle.violation.is_none() {
-            let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= end) else {
+            if self.next_event_at().is_none_or(|at| at > end) {
                 self.now = end;
                 return;
-            };
-            let ((at, number), event) = next.remove_entry();
-            self.now = at;
-            self.oracle.tick(at);
-            match event.to {
-                Some(to) if !self.is_running(to) => {}
-                Some(to)
-                    if self.hosts[to.host].frozen
-                        || event.from.is_some_and(|from| self.cut.contains(&(from, to.host))) =>
-                {
-                    self.waiting.push(event);
-                }
-                _ => {
-                    self.note(at.as_micros() as u64 ^ number << 32);
-                    let _span = tracing::info_span!("at", now = ?at, host = event.to.map(|to| to.host)).entered();
-                    (event.act)(self);
-                }
+            }
+            self.run_next_event();
+        }
+    }
+
+    pub fn next_event_at(&self) -> Option<Duration> {
+        self.queue.first_key_value().map(|(&(at, _), _)| at)
+    }
+
+    pub fn run_next_event(&mut self) {
+        let ((at, number), event) = self.queue.pop_first().expect("there is one");
+        self.now = at;
+        self.oracle.tick(at);
+        match event.to {
+            Some(to) if !self.is_running(to) => {}
+            Some(to)
+                if self.hosts[to.host].frozen || event.from.is_some_and(|from| self.cut.contains(&(from, to.host))) =>
+            {
+                self.waiting.push(event);
+            }
+            _ => {
+                self.note(at.as_micros() as u64 ^ number << 32);
+                let _span = tracing::info_span!("at", now = ?at, host = event.to.map(|to| to.host)).entered();
+                (event.act)(self);
             }
         }
     }
