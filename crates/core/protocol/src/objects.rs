@@ -123,8 +123,18 @@ pub struct Probed {
     pub held: u8,
     /// The bytes of its disks that take saves.
     pub capacity: u64,
-    /// The bytes that it has saved, of which half are forgotten every 20 seconds.
+    /// The bytes that it has saved, which are [forgotten by degrees](Self::part_remembered).
     pub recent_writes: u64,
+}
+
+impl Probed {
+    /// A new group draws more than its share of saves for a part of this time.
+    const HALF_LIFE: Duration = Duration::from_secs(20);
+
+    /// How much of a write still counts after so long.
+    pub fn part_remembered(after: Duration) -> f64 {
+        0.5f64.powf(after.div_duration_f64(Self::HALF_LIFE))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Wire)]

@@ -17,6 +17,7 @@ use serde::Serialize;
 use crate::{
     Args, baselines,
     cache::{Cache, Settings},
+    groups::Groups,
     share,
     sizing::{self, Moved, Peak},
 };
@@ -68,6 +69,9 @@ pub struct Row {
     pub declined_blocks: u64,
     /// Of the blocks stored at the end, those with a missing ancestor.
     pub orphan_share: f64,
+    /// Its writes over the mean, if there are several.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub busiest_group: Option<f64>,
 }
 
 pub fn measure(traffic: &Traffic, args: &Args) -> anyhow::Result<Vec<Row>> {
@@ -93,24 +97,22 @@ pub fn measure(traffic: &Traffic, args: &Args) -> anyhow::Result<Vec<Row>> {
 fn measure_one(traffic: &Traffic, args: &Args, capacity_blocks: u32, distinct_blocks: usize) -> Row {
     let requests = &traffic.requests;
     let Args { evict_ahead, drive_writes_per_day, seed, disks, .. } = *args;
-    let mut cache = Cache::new(Settings {
-        run_blocks: args.run_blocks.into(),
-        evict_ahead,
-        max_extents: MAX_EXTENTS,
-        drive_writes_per_day,
-        seed,
-    });
+    let cache = |group| {
+        Cache::new(Settings {
+            run_blocks: args.run_blocks.into(),
+            evict_ahead,
+            max_extents: MAX_EXTENTS,
+            drive_writes_per_day,
+            seed: seed ^ u64::from(group) << 32,
+        })
+    };
     // The baselines store a request and then evict down to their capacity, so by default the policy does too.
     let longest = requests.iter().map(|request| request.blocks.len() as u64).max().unwrap_or(0);
     let spare_bytes = if evict_ahead { 0 } else { longest * BLOCK_BYTES };
-    for disk in 0..disks {
-        cache.add_disk_with_spare(u64::from((capacity_blocks + disk) / disks) * BLOCK_BYTES, spare_bytes);
-    }
-    let play = |request: &Request| {
-        let before = cache.counts.written;
-        (cache.request(Time(request.at), &request.blocks, BLOCK_BYTES), cache.counts.written - before)
-    };
-    let (hits, written): (Vec<_>, Vec<_>) = requests.iter().map(play).unzip();
+    let sizes = (0..disks).map(|disk| u64::from((capacity_blocks + disk) / disks) * BLOCK_BYTES);
+    let mut groups = Groups::new((0..args.groups).map(cache).collect(), sizes, spare_bytes);
+    let hits = Vec::from_iter(requests.iter().map(|request| groups.request(Time(request.at), &request.blocks)));
+    let (caches, written) = (&groups.caches, Vec::from_iter(groups.writes.iter().map(|&(_, blocks)| blocks)));
     let lru = baselines::lru(requests, capacity_blocks as usize);
     let belady = baselines::belady(requests, capacity_blocks as usize);
     let rates = |range: Range<usize>| {
@@ -135,10 +137,11 @@ fn measure_one(traffic: &Traffic, args: &Args, capacity_blocks: u32, distinct_bl
         whole: rates(0..requests.len()),
         first_half: rates(0..requests.len() / 2),
         second_half: rates(requests.len() / 2..requests.len()),
-        written_blocks: cache.counts.written,
+        written_blocks: written.iter().sum(),
         lru_written_blocks: lru.written,
-        declined_blocks: cache.counts.declined,
-        orphan_share: cache.orphan_share(),
+        declined_blocks: caches.iter().map(|cache| cache.counts.declined).sum(),
+        orphan_share: caches.iter().map(Cache::orphan_share).sum::<f64>() / caches.len() as f64,
+        busiest_group: (caches.len() > 1).then(|| groups.imbalance()),
     }
 }
 
@@ -168,6 +171,10 @@ pub fn print(out: &mut impl Write, rows: &[Row], node: &sizing::Node) -> io::Res
             share(row.written_blocks, row.lru_written_blocks),
             width = length(belady_hit_rate),
         )?;
+    }
+    let imbalances = Vec::from_iter(rows.iter().filter_map(|row| Some(format!("{:.2}", row.busiest_group?))));
+    if !imbalances.is_empty() {
+        writeln!(out, "The busiest group's writes over the mean, by row: {}.", imbalances.join(", "))?;
     }
     print_sizing(out, rows, node)
 }
@@ -225,6 +232,14 @@ mod tests {
             assert!(rows.iter().all(|row| row.whole.hit_rate <= row.whole.belady_hit_rate));
             rows.iter().for_each(|row| assert!(row.orphan_share < 0.01, "{kind:?}: {}", row.orphan_share));
         }
+    }
+
+    #[test]
+    fn groups_keep_the_hits_of_one_and_share_its_writes() {
+        let [one, four] = [1, 4]
+            .map(|it| rows(Kind::Chat, &format!("--capacity-blocks 12000 --disks 4 --groups {it}")).unwrap().remove(0));
+        assert!(four.whole.hit_rate > 0.97 * one.whole.hit_rate, "{} {}", four.whole.hit_rate, one.whole.hit_rate);
+        assert!(four.busiest_group.unwrap() < 1.5, "{:?}", four.busiest_group);
     }
 
     const PROMPTS_HELD: u64 = 200;

@@ -8,8 +8,6 @@ use kvkeep_protocol::{KeyDigest, TenantId, Time, objects::Probed};
 use super::Lookups;
 
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
-/// A new group draws more than its share of saves for a part of this time.
-const HALF_LIFE: Duration = Duration::from_secs(20);
 
 /// What a group says of itself, beside what it holds.
 #[derive(Default)]
@@ -22,7 +20,7 @@ pub(crate) struct Standing {
 impl Standing {
     pub fn tick(&mut self, now: Time, lookups: &Lookups) {
         if now - self.reviewed >= REVIEW_PERIOD {
-            let kept = 0.5f64.powf((now - self.reviewed).div_duration_f64(HALF_LIFE));
+            let kept = Probed::part_remembered(now - self.reviewed);
             *self = Self { recent_writes: (self.recent_writes as f64 * kept) as u64, reviewed: now };
             let capacity = lookups.capacity(&lookups.read());
             *lookups.0.standing.write() = Probed { held: 0, capacity, recent_writes: self.recent_writes };
