@@ -16,4 +16,14 @@ class KvkeepConnector(StandIn):
 if RELEASE.is_tested:
     KvkeepConnector = KvkeepConnector.real()  # type: ignore[misc]
 
+
+def __getattr__(name: str) -> object:
+    """`OffloadingConnector` is imported only if it is wanted, since it brings all of vLLM's offloading."""
+    if name != "OffloadingConnector":
+        raise AttributeError(name)
+    from .tier import OffloadingConnector
+
+    return OffloadingConnector
+
+
 __all__ = ["KvkeepConnector"]
