@@ -5,6 +5,7 @@
 
 mod call;
 mod chain_ends;
+pub mod choice;
 pub mod chunks;
 mod context;
 mod effect;
