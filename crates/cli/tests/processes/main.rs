@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bench_io;
+mod c_callers;
 mod callers;
 mod chaos;
 mod clocks;
