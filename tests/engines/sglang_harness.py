@@ -1,6 +1,7 @@
 """A whole SGLang server on the CPU."""
 
 import contextlib
+import importlib.metadata
 import json
 import os
 import re
@@ -18,6 +19,7 @@ PAGE = 16
 #: SGLang never loads the last token, so a hit is one page shorter than this.
 LENGTH = 25 * PAGE
 HIT = LENGTH - PAGE
+_OLDER_FLAGS = {"--max-device-loras": "--max-loras-per-batch"}
 
 
 class Sglang:
@@ -43,6 +45,8 @@ class Sglang:
             command += ["--hicache-storage-backend-extra-config", self.backend]
         # A warm-up's saves could be counted late, and pass for those that `fill` waits for.
         command += ["--skip-server-warmup", *flags]
+        if importlib.metadata.version("sglang").startswith("0."):
+            command = [_OLDER_FLAGS.get(word, word) for word in command]
         environment |= {
             "GLOO_SOCKET_IFNAME": "lo",
             "SGLANG_HOST_IP": "127.0.0.1",

@@ -23,7 +23,10 @@ def test_an_untested_release(cluster, options, tmp_path):
     before = cluster.objects()
     with running(Sglang(tmp_path / "log", tmp_path / "model", options, PRETEND_VERSION="1.0.3")) as [server]:
         assert_serves_without_the_cache(server, cluster, before)
-        assert "WITHOUT THE CACHE. kvkeep is tested with SGLang 1.0.1, 1.0.2, and this is 1.0.3" in server.log()
+        assert (
+            "WITHOUT THE CACHE. kvkeep is tested with SGLang 0.5.21, 0.5.23, 1.0.1, 1.0.2, and this is 1.0.3"
+            in server.log()
+        )
         assert "Traceback" not in server.log()
 
 

@@ -8,6 +8,7 @@ from typing import Any
 from sglang.srt.mem_cache.base_prefix_cache import CacheRequestOutcome
 
 from ..adapter.errors import never_raises
+from .older import has_transfers, is_paused
 
 #: The longest that a load or a save may take. SGLang ends the scheduler if a flush waits 60 s for one.
 LONGEST_CALL_S = 30.0
@@ -30,12 +31,12 @@ def finish_backups(scheduler: Any) -> None:
     tree = scheduler.tree_cache
     if not scheduler.enable_hierarchical_cache:
         return
-    if not scheduler.running_batch.is_empty() or (scheduler.waiting_queue and not scheduler.pause_state.paused):
+    if not scheduler.running_batch.is_empty() or (scheduler.waiting_queue and not is_paused(scheduler)):
         return
     # A paused scheduler would never collect them.
     abandon_lookups(scheduler)
     for _ in range(round(2 * LONGEST_CALL_S / _STEP_S)):
-        if tree.pp_size > 1 or not tree.transfers_in_flight():
+        if tree.pp_size > 1 or not has_transfers(tree):
             return
         tree.check_hicache_events()
         time.sleep(_STEP_S)

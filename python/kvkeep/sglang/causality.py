@@ -11,6 +11,7 @@ from sglang.srt.runtime_context import get_disagg, get_exec
 from ..adapter.causal import why_not_causal
 from ..adapter.code import package_of
 from ..adapter.identity import Unsupported
+from .older import HAS_SHORT_MEDIA_HASHES, has_noncausal_attention
 
 
 def require_causal(model: torch.nn.Module) -> None:
@@ -30,7 +31,7 @@ def why_prefixes_differ(runner: Any) -> str | None:
     for name, layer in modules.items():
         if isinstance(layer, RadixAttention) and layer.attn_type != AttentionType.DECODER:
             return f"attention that may not be causal ({name})"
-    if config.has_noncausal_attention:
+    if has_noncausal_attention(config):
         return "attention that may not be causal"
     # SGLang's own dynamic RoPE is one table, made at the start. That of transformers grows with the longest prompt yet.
     grows = any(package_of(type(module)) != "sglang" and hasattr(module, "inv_freq") for module in modules.values())
@@ -38,6 +39,8 @@ def why_prefixes_differ(runner: Any) -> str | None:
 
 
 def why_media_are_unknown(runner: Any) -> str | None:
+    if HAS_SHORT_MEDIA_HASHES:
+        return "this release of SGLang knows an image by only 30 bits"
     if get_disagg().language_only:
         return "another server encodes them, with weights that this one can't see"
     # An image's tokens attend to each other both ways, but only if one prefill has them all.

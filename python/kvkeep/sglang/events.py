@@ -11,10 +11,11 @@ from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
 from sglang.srt.runtime_context import get_observability
 
 from ..adapter.residency import Block
+from .older import IS_OLDER
 
 
 def can_publish(config: HiCacheStorageConfig) -> bool:
-    return bool(get_observability().kv_events_config) and config.pp_size == config.dcp_size == 1
+    return bool(get_observability().kv_events_config) and config.pp_size == config.dcp_size == 1 and not IS_OLDER
 
 
 def shard_of(config: HiCacheStorageConfig) -> tuple[int, int]:

@@ -30,7 +30,7 @@ _HIDING = ("paged_experts_enable_disk", "kt_weight_path", "enable_hi_engram")
 
 def flag_that_hides_weights() -> str | None:
     arguments = get_context().resolved_server_args_dict()
-    return next((f"--{name.replace('_', '-')}" for name in _HIDING if arguments[name]), None)
+    return next((f"--{name.replace('_', '-')}" for name in _HIDING if arguments.get(name)), None)
 
 
 def why_not_cached(runner: Any, is_experimental: bool) -> str | None:

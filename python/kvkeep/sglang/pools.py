@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import torch
-from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig, PoolName, l3_page_span
+from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig, PoolName
 from sglang.srt.mem_cache.pool_host.mamba import MambaPoolHost
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
@@ -16,6 +16,7 @@ from .. import Buffer, Span
 from ..adapter.errors import warn_once
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.tensors import peak
+from .older import page_tokens
 
 _SHAPE = (
     *("layout", "dtype", "page_size", "start_layer", "end_layer", "layer_num", "head_num", "head_dim", "v_head_dim"),
@@ -28,7 +29,7 @@ class Pool:
     def __init__(self, name: str, host: Any, config: HiCacheStorageConfig, served_name: str, kv_type: Any) -> None:
         """`kv_type` is that of the model's KV cache, if it is known. SGLang keeps one of 8 bits as bytes."""
         self._host = host
-        self.page_tokens: int = l3_page_span(host)
+        self.page_tokens: int = page_tokens(host)
         try:
             first_page = host.get_page_buffer_meta(torch.arange(self.page_tokens))
         except (AttributeError, NotImplementedError, ValueError) as error:

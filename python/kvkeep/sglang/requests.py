@@ -12,11 +12,15 @@ from sglang.srt.runtime_context import get_exec
 from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace
 from ..adapter.tensors import digest_tensors
+from . import older
 from .causality import why_media_are_unknown, why_prefixes_differ
 
 #: Inputs that change the state of a request's tokens, and that SGLang's hashes leave out.
 #: tests/engines/inputs/sglang.txt lists all that a request can bring, with why each is safe.
-_UNHASHED_INPUTS = ("input_embeds", "token_type_ids", "multi_item_delimiter_indices", "decision_layout")
+_UNHASHED_INPUTS = (
+    *("input_embeds", "token_type_ids", "multi_item_delimiter_indices"),
+    *("decision_layout", "positional_embed_overrides"),
+)
 _ALONE = "|alone="
 
 
@@ -76,7 +80,7 @@ class Requests:
             # SGLang reads these positions' hidden states, and dies if a hit has covered them.
             or request.token_indices_to_pool is not None
             or (self._media_alone and request.multimodal_inputs is not None)
-            or any(getattr(request, name) is not None for name in _UNHASHED_INPUTS)
+            or any(getattr(request, name, None) is not None for name in _UNHASHED_INPUTS)
         ):
             self._set_apart(request)
         if is_streaming:
@@ -98,9 +102,9 @@ class Requests:
     def on_prefetch(self, prefetch: Callable[..., Any], request: Any, *args: Any, **kwargs: Any) -> Any:
         # A retracted request could find a part of its own state. A streaming session's later turn has its state
         # already, under a stand-in for a node on which SGLang's prefetch ends the scheduler.
-        is_later_turn = request.session is not None and self._scheduler.tree_cache.session.will_lend_record(request)
+        is_later_turn = older.is_later_turn(self._scheduler.tree_cache, request)
         # A pause is for new weights, and a lookup would keep SGLang from flushing the old ones' state.
-        if is_later_turn or request in self._alone or self._scheduler.pause_state.paused:
+        if is_later_turn or request in self._alone or older.is_paused(self._scheduler):
             return None
         return prefetch(request, *args, **kwargs)
 

@@ -16,7 +16,6 @@ from typing import Any
 import sglang
 import torch
 from sglang.srt.disaggregation.utils import DisaggregationMode
-from sglang.srt.managers.mm_schedule import clear_mm_embedding_cache
 from sglang.srt.runtime_context import get_disagg, get_memory, get_mm, get_serving
 
 from ..adapter.costs import Costs
@@ -24,6 +23,7 @@ from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace, Secret, Unsupported
 from ..adapter.intercept import intercept, surviving
 from ..adapter.settings import Settings
+from . import older
 from .backups import abandon_lookups, finish_backups
 from .causality import require_causal
 from .harmless import HARMLESS
@@ -85,6 +85,7 @@ class Server:
     def __init__(self, scheduler: Any, settings: Settings, on_reset: Callable[[], None]) -> None:
         if get_mm().trust_mm_content_hashes:
             raise Unsupported("with --trust-mm-content-hashes, media are known by what callers say and not by content")
+        older.require_known_shards()
         require_causal(scheduler.tp_worker.model_runner.model)
         require_sound_attention(scheduler.tp_worker.model_runner.attn_backend)
         self._hiding_flag = flag_that_hides_weights()
@@ -136,11 +137,14 @@ class Server:
         if (keyspace := self._identify()) is None:
             raise Unsupported("this server's ranks don't take requests together, so name the backend at its launch")
         self._keyspace = keyspace
-        self._wrap(self._scheduler, "_process_input_request", self._on_message)
+        older.watch_messages(self._scheduler, self._wrap, self._on_message)
         self._wrap(self._scheduler, "_maybe_namespace_elastic_radix_cache", self._requests.on_arrival)
-        self._wrap(self._scheduler, "_bind_pp_arrival_prefetch", self._requests.before_match)
         self._wrap(self._scheduler, "_add_request_to_queue", self._requests.before_match)
         self._wrap(self._scheduler, "_prefetch_kvcache", self._requests.on_prefetch)
+        if older.IS_OLDER:
+            self._wrap(self._scheduler, "_prefetch_kvcache", self._requests.before_match)
+        else:
+            self._wrap(self._scheduler, "_bind_pp_arrival_prefetch", self._requests.before_match)
         self._wrap(self._scheduler, "run_batch", self._on_batch)
         self._wrap(self._scheduler, "process_batch_result", self._on_result)
         self._requests.hold_adapters()
@@ -177,15 +181,15 @@ class Server:
             # The tree is made after the backend.
             self._watches_flushes = True
             self._wrap(self._scheduler.tree_cache, "reset", self._on_flush)
-            self._wrap(self._scheduler.tree_cache, "_finish_backup_ack", self._on_saved)
             if self._keeps:
+                self._wrap(self._scheduler.tree_cache, "_finish_backup_ack", self._on_saved)
                 self._wrap(self._scheduler.tree_cache, "write_backup_storage", self._requests.on_backup)
             if self._keeps and (pipeline := self._scheduler.tree_cache.buffer_pipeline) is not None:
                 self._wrap(pipeline, "enqueue_backup_intent", self._requests.on_backup)
         kind = type(message).__name__
         self._changing |= kind not in _HARMLESS
         # A flush with a timeout waits for the saves by itself, but a paused scheduler does not collect them.
-        is_flush = kind == "FlushCacheReqInput" and (not message.timeout_s or self._scheduler.pause_state.paused)
+        is_flush = kind == "FlushCacheReqInput" and (not message.timeout_s or older.is_paused(self._scheduler))
         wants_flush = kind not in _HARMLESS and getattr(message, "flush_cache", False)
         if is_flush or wants_flush or kind in _NEED_IDLE:
             self._flushing = True
@@ -218,7 +222,7 @@ class Server:
         if keyspace != self._keyspace:
             log.info("kvkeep: the weights changed; key space %s", keyspace)
             self._mixed |= self._used
-            clear_mm_embedding_cache()
+            older.clear_encoded_media()
             self._scheduler.tree_cache.storage_existence_cache.clear()
             self._keyspace = keyspace
             self._on_reset()
@@ -302,11 +306,10 @@ def _is_running(scheduler: Any) -> bool:
 
 
 def _ask_ranks(ours: str | None, is_running: bool) -> list[str | None] | None:
-    from sglang.srt.distributed.communication_op import control_request_all_gather_object
     from sglang.srt.distributed.parallel_state import get_world_group
 
     ranks: list[str | None] = [None] * torch.distributed.get_world_size()
     if is_running:
-        return gathered if len(gathered := control_request_all_gather_object(ours)) == len(ranks) else None
+        return gathered if len(gathered := older.gather_within_message(ours)) == len(ranks) else None
     torch.distributed.all_gather_object(ranks, ours, group=get_world_group().cpu_group)
     return ranks

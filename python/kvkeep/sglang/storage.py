@@ -25,6 +25,7 @@ from ..adapter.intercept import find_caller
 from ..adapter.residency import Residency
 from ..adapter.settings import Settings
 from ..adapter.store import SaveOptions, Store
+from . import older
 from .backups import LONGEST_CALL_S
 from .events import can_publish, describe_pages, shard_of
 from .identity import why_not_cached
@@ -41,11 +42,13 @@ _KV = "kv"
 class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
     #: Beside an MLA model, whose first rank saves for all, each rank saves its own share of a draft's heads.
     rank_keyed_mha_drafts = True
+    publishes_kv_events = False
 
     def __init__(self, storage_config: hicache.HiCacheStorageConfig, kwargs: object = None) -> None:
         options = storage_config.extra_config
         settings = Settings.parse({k: v for k, v in options.items() if k not in _SGLANG_OPTIONS})
         settings = replace(settings, lookup_timeout=min(settings.lookup_timeout, LONGEST_CALL_S))
+        older.complete(storage_config, settings)
         if storage_config.unified_suffixes or storage_config.unified_pool_plans:
             raise Unsupported("the unified key scheme is not supported")
         if storage_config.kv_sharded_store:

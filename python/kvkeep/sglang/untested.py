@@ -10,7 +10,7 @@ from ..adapter.errors import or_without_cache
 from ..adapter.releases import Release
 from .uncached import Uncached
 
-RELEASE = Release("SGLang", sglang.__version__, tested=("1.0.1", "1.0.2"))
+RELEASE = Release("SGLang", sglang.__version__, tested=("0.5.21", "0.5.23", "1.0.1", "1.0.2"))
 
 
 class KvkeepStorage(Uncached):

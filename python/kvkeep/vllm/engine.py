@@ -11,7 +11,7 @@ from ..adapter.errors import log
 from ..adapter.intercept import find_caller
 from ..adapter.releases import Release
 
-RELEASE = Release("vLLM", vllm.__version__, tested=("0.32.0", "0.33.0", "0.34.0", "0.35.0", "0.36.0"))
+RELEASE = Release("vLLM", vllm.__version__, tested=("0.31.0", "0.32.0", "0.33.0", "0.34.0", "0.35.0", "0.36.0"))
 #: The methods of speculative decoding that keep no KV cache of their own, and so change no key.
 _STATELESS_DRAFTERS = ("ngram", "ngram_gpu", "suffix")
 
