@@ -29,7 +29,7 @@ vllm_host_copies.register()
 
 def offloading(options):
     names = {"kv_connector": "OffloadingConnector", "kv_connector_module_path": "kvkeep.vllm", "kv_role": "kv_both"}
-    options = {"model_id": "chat@1", "cpu_bytes_to_use": 16 << 20, "block_size": CHUNK} | options
+    options = {"model_id": "chat@1", "cpu_bytes_to_use": 4 << 20, "block_size": CHUNK} | options
     return names | {"kv_connector_extra_config": options}
 
 
@@ -82,30 +82,45 @@ class Shared:
 
     def test_a_crowd_that_overflows_both_caches_gets_right_answers(self, engine):
         """Requests are preempted, and the host cache gives its rows to other chunks."""
-        heads = [tokens(next(SEEDS), 4 * CHUNK) for _ in range(4)]
-        prompts = [heads[n % 4] + prompt_of(2) for n in range(12)]
-        scores = [engine.ask(it, max_tokens=30, max_load_tokens=0, max_offload_tokens=0)[0].expected for it in prompts]
-        for _ in range(2):
-            names = [engine.add(prompt, max_tokens=30) for prompt in prompts]
-            assert [engine.finish(name)[0] for name in names] == scores
-            engine.empty_host_cache()
-        answers = [engine.ask_afresh(prompt, max_tokens=30) for prompt in prompts]
-        assert [score for score, _ in answers] == scores
-        assert sum(loaded for _, loaded in answers) >= 4 * len(prompts)
+        heads = [tokens(next(SEEDS), 2 * CHUNK) for _ in range(3)]
+        prompts = [heads[n % 3] + tokens(next(SEEDS), 2 * CHUNK - 2) for n in range(8)]
+        scores = [engine.ask(it, max_tokens=5, max_load_tokens=0, max_offload_tokens=0)[0].expected for it in prompts]
+        with mock.patch.object(
+            engine.scheduler, "_preempt_request", wraps=engine.scheduler._preempt_request
+        ) as preempt:
+            for _ in range(2):
+                names = [engine.add(prompt, max_tokens=5) for prompt in prompts]
+                answers = [engine.finish(name) for name in names]
+                assert [score for score, _ in answers] == scores
+                engine.empty_host_cache()
+        assert preempt.called or isinstance(self, TestWindows)
+        assert sum(loaded for _, loaded in answers) >= 2 * len(prompts)
 
 
 class TestWindows(Shared):
     model = staticmethod(models.gemma3)
     more = {"num_gpu_blocks_override": 120}  # noqa: RUF012
 
+    def test_a_chunk_that_had_partly_left_the_window_serves_no_shorter_hit(self, engine):
+        """After a hit in vLLM's own cache at six chunks, the request lacks the start of the fifth."""
+        prompt = prompt_of(6)
+        score = engine.recompute(shorter := prompt[: 5 * CHUNK + 8])
+        engine.add(prompt, max_offload_tokens=0)
+        engine.step_until(lambda: not engine.scheduler.has_requests())
+        engine.ask(prompt)
+        engine.ask(prompt[: 4 * CHUNK + 8])
+        assert engine.ask_afresh(shorter) == (score, 4)
+
 
 class TestFullAttention(Shared):
     model = staticmethod(models.llama)
-    more = {"num_gpu_blocks_override": 74, "enable_lora": True, "dtype": "bfloat16", "max_lora_rank": 8}  # noqa: RUF012
+    more = {"num_gpu_blocks_override": 38, "enable_lora": True, "max_lora_rank": 8}  # noqa: RUF012
 
     def test_salts_are_kept_apart(self, engine):
         score, _ = engine.ask_afresh(prompt := prompt_of(2), salt="a")
-        assert [engine.ask_afresh(prompt, salt=it) for it in ("b", None, "a")] == [(score.expected, n) for n in (0, 0, 2)]
+        assert [engine.ask_afresh(prompt, salt=it) for it in ("b", None, "a")] == [
+            (score.expected, n) for n in (0, 0, 2)
+        ]
 
     @pytest.mark.parametrize(
         ("limit", "chunks"),
@@ -140,8 +155,12 @@ class TestFullAttention(Shared):
 
         def ask(number, name, seed, **params):
             lora = LoRARequest(name, number, str(models.adapter(tmp_path / name, seed)))
-            sampling = SamplingParams(max_tokens=2, temperature=0, logprobs=0, extra_args={"kv_transfer_params": params})
-            engine.llm.llm_engine.add_request(it := str(next(SEEDS)), {"prompt_token_ids": prompt}, sampling, None, lora)
+            sampling = SamplingParams(
+                max_tokens=2, temperature=0, logprobs=0, extra_args={"kv_transfer_params": params}
+            )
+            engine.llm.llm_engine.add_request(
+                it := str(next(SEEDS)), {"prompt_token_ids": prompt}, sampling, None, lora
+            )
             return engine.finish(it)
 
         first, _ = ask(1, "a", seed=1)

@@ -28,7 +28,7 @@ from ..prefill_clock import PrefillClock
 from ..tracked import Tracked
 from ..tracker import Tracker
 from .checks import Step, WorkerReport
-from .prompts import Group, Prompt, name_tokens
+from .prompts import Chunk, Group, Prompt, name_tokens
 from .storage import KvkeepTier
 
 
@@ -60,7 +60,8 @@ class Guard:
 
     def bind(self, manager: Any) -> None:
         # It refuses the kinds of KV cache that kvkeep does not know.
-        describe_groups(self._cache, manager.coordinator.single_type_managers)
+        groups = describe_groups(self._cache, manager.coordinator.single_type_managers)
+        self._kinds = {group.number: group for group in groups}
         self._tracker.bind(manager, name_tokens(self._groups))
         if self._cache.has_mamba_layers:
             self._tracker.turn_off("the model has recurrent layers, which only KvkeepConnector caches")
@@ -98,6 +99,9 @@ class Guard:
             if state and (prompt or self._is_caching):
                 is_limited = prompt and state.max_offload_tokens is not None
                 most = self._most_saved(prompt) if prompt and self._tracker.may_save(prompt.tracked) else 0
+                if request_id in ended:
+                    # vLLM takes all of the prompt for computed, even if the request ended with an error.
+                    most = min(most, state.req.num_computed_tokens)
                 state.max_offload_tokens = min(most, state.max_offload_tokens) if is_limited else most
 
     def end_plan(self, plan: Any, scheduled: dict[str, int]) -> Step:
@@ -159,7 +163,7 @@ class Guard:
             return None
         if not (prompt := self._follow(tracked)):
             return None if self._is_caching else (tracked.most_loaded_tokens, tracked.most_saved_tokens)
-        end = min(prompt.named_tokens(request.num_tokens), request.num_tokens - fewest_computed_tokens(self._config))
+        end = request.num_tokens - fewest_computed_tokens(self._config)
         loaded = max(0, min(end - local_tokens, tracked.most_loaded_tokens))
         return loaded * (transfer.is_kv_consumer and tracked.may_load), self._most_saved(prompt)
 
@@ -171,16 +175,27 @@ class Guard:
         result = look_up(label, context, **more)
         if result is not LookupResult.HIT or not (prompt := self._tier.prompts.get(context.req_id)):
             return result
-        if (chunk := prompt.chunk_of(label, context)) and self._tier.host_keys.get(label) == prompt.key(chunk):
+        held = self._tier.host_keys.get(label)
+        if (chunk := prompt.chunk_of(label, context)) and held == prompt.key(chunk):
             return result
         self._must_empty |= self._may_empty
         return LookupResult.RETRY if self._must_empty else LookupResult.MISS
 
     def _begin_copy(self, begin: Callable[..., Any], labels: Any, context: Any, **more: Any) -> Any:
         if (copy := begin(labels, context, **more)) and copy.keys_to_store:
-            self._tier.note_rows(copy.keys_to_store, copy.store_spec.chunk_ids, context)
+            for chunk, label, row in self._tier.note_rows(copy.keys_to_store, copy.store_spec.chunk_ids, context):
+                if not self._is_whole(chunk, context.req_id):
+                    self._tier.host_keys.note(label, row, None)
             self._planned[id(copy.store_spec)] = copy.keys_to_store[0]
         return copy
+
+    def _is_whole(self, chunk: Chunk, request_id: str) -> bool:
+        """vLLM also stores a chunk that has partly left the request's window, though a shorter hit needs all of it."""
+        states = self._offloading._req_status[request_id].group_states
+        table, kind = states[list(self._groups).index(chunk.group)].block_ids, self._kinds[chunk.group]
+        end = (chunk.number + 1) * (tokens := self._groups[chunk.group].chunk_tokens)
+        first = max(end - tokens, kind.skipped_tokens(end))
+        return all(table[first // kind.block_tokens : end // kind.block_tokens])
 
     def _end_copy(self, end: Callable[..., Any], labels: Any, context: Any, success: bool = True, **more: Any) -> Any:
         if jobs := [self._copies.pop(label) for label in labels if label in self._copies]:

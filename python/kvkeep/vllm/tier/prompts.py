@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import math
 import time
-from collections.abc import Sequence
 from concurrent.futures import Future
 from typing import Any, NamedTuple
 
@@ -85,11 +84,8 @@ class Prompt:
     def search(self, store: Store, chains: dict[int, list[bytes]], readers: int) -> dict[bytes, Origin]:
         """Runs on another thread. The first chain counts in the hit rate, and bounds the search of the others."""
         (first, keys), *others = chains.items()
-        origins: Sequence[Origin | None]
-        if self.groups[first].is_full:
-            origins = store.match(keys, self.began, readers)
-        else:
-            origins = store.origins(keys, readers)
+        is_full = self.groups[first].is_full
+        origins = store.match(keys, self.began, readers) if is_full else store.origins(keys, readers)
         tokens = len(origins) * self.groups[first].chunk_tokens
         rest = [key for group, chain in others for key in chain[: tokens // self.groups[group].chunk_tokens]]
         answers = *zip(keys, origins, strict=False), *zip(rest, store.origins(rest, readers), strict=True)

@@ -177,7 +177,7 @@ class KvkeepTier(tiering.SecondaryTierManager):  # type: ignore[misc]
         group, found = prompt.groups[first_miss.group], prompt.found.result()
         keys = list(itertools.takewhile(found.__contains__, prompt.chains()[first_miss.group][first_miss.number :]))
         if not (group.is_full and keys):
-            return prompt.tracked.request.num_tokens
+            return int(prompt.tracked.request.num_tokens)
         origins = [found[key] for key in keys]
         full = (other for other in prompt.groups.values() if other.is_full)
         size = sum(self.block_size_bytes * group.chunk_tokens // other.chunk_tokens for other in full)
