@@ -18,6 +18,7 @@ use crate::{operator::OperatorArgs, output};
 const VERSION: u32 = 1;
 
 #[derive(clap::Args)]
+#[command(mut_arg("group", |group| group.hide(true)))]
 pub struct BackupArgs {
     #[command(flatten)]
     operator: OperatorArgs,
@@ -39,9 +40,7 @@ pub struct Quota {
 }
 
 pub fn back_up(BackupArgs { operator, file }: BackupArgs) -> anyhow::Result<()> {
-    let tenants = operator.open()?.status()?.tenants.into_iter();
-    let quotas =
-        Vec::from_iter(tenants.filter_map(|it| Some(Quota { tenant: it.id, name: it.name, bytes: it.quota? })));
+    let quotas = operator.open_whole()?.quotas();
     let count = quotas.len();
     let text = serde_json::to_string_pretty(&Backup { kvkeep_backup: VERSION, quotas })? + "\n";
     if file == Path::new("-") {

@@ -10,7 +10,8 @@ use kvkeep_protocol::admin::{ClusterStatus, StoredExtent};
 use serde_json::json;
 
 use crate::{
-    operator::{OperatorArgs, explain},
+    groups::Member,
+    operator::OperatorArgs,
     output::{self, size},
 };
 
@@ -71,15 +72,18 @@ fn check_disk(path: &Path, as_json: bool) -> anyhow::Result<()> {
 }
 
 fn check_cluster(args: &Args) -> anyhow::Result<()> {
-    let mut operator = args.operator.open()?;
-    let extents = kvkeep_cluster::dump(&mut operator.admin, operator.timeout).map_err(explain)?;
-    let problems = cluster_problems(&operator.status()?, &extents);
-    let objects = extents.iter().map(|extent| extent.object).collect::<HashSet<_>>().len();
-    let bytes: u64 = extents.iter().map(|extent| extent.length).sum();
+    let (mut problems, mut objects, mut count, mut bytes) = (Vec::new(), 0, 0, 0);
+    for Member { mut operator, .. } in args.operator.open_each()?.members {
+        let extents = kvkeep_cluster::dump(&mut operator.admin, operator.timeout).map_err(|it| operator.explain(it))?;
+        problems.extend(cluster_problems(&operator.status()?, &extents).iter().map(|it| operator.prefix() + it));
+        objects += extents.iter().map(|extent| extent.object).collect::<HashSet<_>>().len();
+        count += extents.len();
+        bytes += extents.iter().map(|extent| extent.length).sum::<u64>();
+    }
     if args.json {
-        output::json(&json!({"objects": objects, "extents": extents.len(), "bytes": bytes, "problems": problems}))?;
+        output::json(&json!({"objects": objects, "extents": count, "bytes": bytes, "problems": problems}))?;
     } else {
-        output::line(format_args!("{objects} objects in {} extents take {}", extents.len(), size(bytes)))?;
+        output::line(format_args!("{objects} objects in {count} extents take {}", size(bytes)))?;
         problems.iter().try_for_each(output::line)?;
     }
     ensure!(problems.is_empty(), "found {} problems", problems.len());

@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use kvkeep_protocol::{
     NamespaceId,
-    admin::{ClusterStatus, NamespaceStatus, TenantStatus},
+    admin::{ClusterStatus, NamespaceStatus},
 };
 
 use crate::output::{self, size};
@@ -19,8 +19,11 @@ pub struct Eviction {
 }
 
 impl Eviction {
-    pub fn by_quota(tenant: &TenantStatus, quota: u64) -> Self {
-        Self { bytes: tenant.used.saturating_sub(quota), stored: tenant.used }
+    /// `parts` has what the tenant uses in each group, and its share there.
+    pub fn by_quota(parts: impl Iterator<Item = (u64, u64)>) -> Self {
+        let add = |(bytes, stored), (used, share): (u64, u64)| (bytes + used.saturating_sub(share), stored + used);
+        let (bytes, stored) = parts.fold((0, 0), add);
+        Self { bytes, stored }
     }
 
     /// What these disks hold beyond the room that the others have left. A drain with nowhere to go waits, and evicts nothing.

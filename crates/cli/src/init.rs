@@ -17,14 +17,16 @@ use std::{
 use anyhow::{bail, ensure};
 use kvkeep_net::{Admin, AdminError};
 use kvkeep_protocol::{
-    Address, ClusterId, Level, MasterList,
+    Address, ClusterId, GroupList, Level, MAX_GROUPS, MasterList,
     admin::{AdminReply, AdminRequest, ClusterStatus},
 };
 
-use self::record::{Place, Record};
+use self::record::Record;
+pub use self::{config_map::parse_name as parse_config_map, record::Place};
 use crate::{
     backup::{self, Quota},
     exit::Failure,
+    groups::{self, Groups},
     operator::{Operator, OperatorArgs, explain},
     output,
 };
@@ -36,8 +38,11 @@ const NODES_SPEAK_WITHIN: Duration = Duration::from_secs(1);
 pub const ENOUGH_SEATS: u32 = 3;
 /// Fewer will do once no more have come for this long. Nodes read the file each second, and may have a disk to empty.
 const NODES_JOIN_WITHIN: Duration = Duration::from_secs(3);
+/// Nodes that run read the file within this long of each other.
+const DISKS_FOLLOW_WITHIN: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args)]
+#[command(mut_arg("group", |group| group.help("The number of these masters' line, from 0 [default: the line with their addresses]")))]
 pub struct Args {
     #[command(flatten)]
     operator: OperatorArgs,
@@ -50,33 +55,48 @@ pub struct Args {
     /// The id of a cluster that is lost for good. Processes that are given the new id then move, and empty their disks
     #[arg(long, value_name = "ID")]
     succeeds: Option<ClusterId>,
+    /// Add these masters to the cluster file as a further group. Its nodes need --group with its number
+    #[arg(long)]
+    add_group: bool,
     /// Take this backup's quotas, unless the cluster has some already. With -, read standard input
     #[arg(long, value_name = "BACKUP")]
     from: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let masters = args.operator.connect.masters()?;
     let file = args.cluster_file.clone().map(Place::file).transpose()?;
     let place = file.or(args.config_map.clone().map(Place::ConfigMap)).unwrap_or(Place::Nowhere);
-    let record = Record::read(place, args.succeeds)?;
-    let quotas = args.from.as_deref().map(backup::read_quotas).transpose()?;
+    let (masters, record) = choose_line(&args, place)?;
+    let mut quotas = args.from.as_deref().map(backup::read_quotas).transpose()?;
     let Found { cluster, was_ordered, is_in_use } = find_or_make(&args, &masters, &record)?;
     if let Some(old) = args.succeeds.filter(|&old| !cluster.succeeds(old)) {
         bail!("these masters already have cluster {cluster}, which does not succeed {old}");
     }
     let line = MasterList::of(cluster, masters.addresses);
-    let admin = Admin::connect(&args.operator.connect.security.security().with_masters(&line), &line.addresses)?;
-    let mut operator = Operator { admin, timeout: args.operator.timeout };
+    let reach = args.operator.reach();
+    let mut operator = reach.open(&line.clone().into(), 0)?;
 
+    let is_added = record.group > 0 && record.finished != Some(cluster);
+    if is_added && record.pending != Some(cluster) && !was_ordered {
+        let status = operator.status()?;
+        ensure!(
+            status.objects == 0 || !status.noted_groups.is_empty(),
+            "cluster {cluster} holds objects of its own, and a group must start empty"
+        );
+    }
     let is_unfinished = was_ordered
+        || is_added
         || record.pending == Some(cluster)
         || record.finished != Some(cluster) && !is_in_use && !is_of_an_earlier_release(&mut operator);
-    record.write(&MasterList { is_pending: is_unfinished, ..line.clone() })?;
-    let has_set_quotas = match quotas {
+    let lines = record.write(&MasterList { is_pending: is_unfinished, ..line.clone() })?;
+    let is_one_of_several = lines.lines().len() > 1;
+    let has_set_quotas = match quotas.take_if(|_| !is_one_of_several) {
         Some(quotas) => set_quotas(&mut operator, quotas, is_unfinished)?,
         None => false,
     };
+    if !is_unfinished && is_one_of_several && (quotas.is_some() || operator.status()?.noted_groups.is_empty()) {
+        groups::enlist(&reach, lines.clone(), record.group, quotas.take())?;
+    }
     if !is_unfinished {
         let done = match record.place {
             _ if has_set_quotas => "it was only given the quotas".into(),
@@ -86,6 +106,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Ok(output::line(format_args!("cluster {cluster} exists already, so {done}"))?);
     }
     await_witnesses(&mut operator, cluster)?;
+    if is_one_of_several {
+        await_disks(&mut operator)?;
+        groups::enlist(&reach, record.place.read()?.unwrap_or(lines), record.group, quotas)?;
+    }
     record.write(&line)?;
     if let Some(old) = args.succeeds {
         output::note(format_args!(
@@ -93,7 +117,61 @@ pub fn run(args: Args) -> anyhow::Result<()> {
              cluster, so delete those that will not."
         ));
     }
-    Ok(output::line(format_args!("made cluster {cluster}"))?)
+    let role = if is_one_of_several { format!(", as group {}", record.group) } else { String::new() };
+    Ok(output::line(format_args!("made cluster {cluster}{role}"))?)
+}
+
+/// The masters to ask, and the line that is theirs or is to be. A rerun finds its line by an address.
+fn choose_line(args: &Args, place: Place) -> anyhow::Result<(MasterList, Record)> {
+    let (given, known) = (args.operator.connect.groups()?, place.read()?);
+    let listed = (given.lines().len() > 1).then(|| args.operator.one_of(&given)).transpose()?;
+    let masters = given.line(listed.unwrap_or(0));
+    let lines = known.clone().unwrap_or_default();
+    let shares_an_address = |line: &MasterList| line.addresses.iter().any(|it| masters.addresses.contains(it));
+    let own = args.succeeds.and_then(|old| lines.group_of(old));
+    let own = own.or(lines.lines().iter().position(|line| !line.is_retired && shares_an_address(line)));
+    let next = lines.lines().len();
+    let group = args.operator.group.or(own).unwrap_or(if args.add_group { next } else { 0 });
+    if let Some(own) = own.filter(|&own| own != group || args.add_group && own == 0) {
+        bail!("{place} has these masters as group {own} already");
+    }
+    if args.add_group {
+        ensure!(
+            known.is_some_and(|it| it.first().is_live()),
+            "--add-group needs the finished cluster file of the first group"
+        );
+        ensure!(group > 0 && group <= next, "{place} has {next} lines, so the next group is {next}");
+    }
+    ensure!(args.add_group || group < next, "{place} has no line for group {group}: give --add-group");
+    if group == next {
+        check_may_grow(args, lines.clone())?;
+    }
+    Ok((masters, Record::new(place, group, &lines.line(group), args.succeeds)))
+}
+
+/// Before anything is changed.
+fn check_may_grow(args: &Args, lines: GroupList) -> anyhow::Result<()> {
+    ensure!(lines.lines().len() < MAX_GROUPS, "the cluster file has {MAX_GROUPS} lines, which is the most");
+    let mut groups = Groups::ask(&args.operator.reach(), lines, |_, line| line.is_live())?;
+    groups.require_answers()?;
+    groups.require_agreement()?;
+    let is_behind = is_of_an_earlier_release(&mut groups.members[0].operator);
+    ensure!(!is_behind, "several groups need this release's level: run `kvkeep upgrade finish`");
+    Ok(())
+}
+
+/// Quotas are divided by the groups' sizes, and nodes may still be joining once the witnesses are seated.
+fn await_disks(operator: &mut Operator) -> anyhow::Result<()> {
+    let deadline = Instant::now() + operator.timeout;
+    let (mut disks, mut since) = (0, Instant::now());
+    while since.elapsed() < DISKS_FOLLOW_WITHIN && Instant::now() < deadline {
+        let now = operator.status()?.namespaces.len();
+        if mem::replace(&mut disks, now) != now {
+            since = Instant::now();
+        }
+        thread::sleep(POLL);
+    }
+    Ok(())
 }
 
 /// Says whether it has set them. A rerun must not undo what an operator has set since the cluster was finished.

@@ -7,12 +7,14 @@ mod credentials;
 mod disks;
 mod evictions;
 mod exit;
+mod groups;
 mod init;
 mod layout;
 mod masters;
 mod objects;
 mod operator;
 mod output;
+mod overview;
 mod racks;
 mod removed;
 mod resume;
@@ -58,7 +60,7 @@ enum Command {
     Remove(objects::KeyArgs),
     /// Show the masters and the disks. Fails if there is no primary
     Status(status::Args),
-    /// List every stored extent as of one log position, a JSON line each
+    /// List every stored extent as of one log position in each group, a JSON line each
     Dump(operator::OperatorArgs),
     /// Audit a running cluster's records, or a disk file that is not in use
     Check(check::Args),
@@ -73,6 +75,9 @@ enum Command {
     /// Add or remove a master
     #[command(subcommand)]
     Masters(masters::Change),
+    /// Retire a group of masters, or divide the quotas anew. `init --add-group` adds one
+    #[command(subcommand)]
+    Groups(groups::Change),
     #[command(hide = true)]
     Recover(removed::Args),
     #[command(hide = true)]
@@ -147,6 +152,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Resume(args) => resume::run(args),
         Command::Handover(args) => masters::handover(args),
         Command::Masters(change) => masters::change(change),
+        Command::Groups(change) => groups::change(change),
         Command::Recover(_) => removed::recover(),
         Command::Restore(_) => removed::restore(),
         Command::Backup(args) => backup::back_up(args),

@@ -3,7 +3,7 @@
 use std::{fmt::Display, slice, thread, time::Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use kvkeep_net::{AdminError, Error, Rejection};
+use kvkeep_net::{Admin, AdminError, Error, Rejection};
 use kvkeep_protocol::{
     Address, Level,
     admin::{AdminRequest, ClusterStatus, MasterStatus, Role},
@@ -52,7 +52,8 @@ pub struct ChangeArgs {
 }
 
 pub fn handover(args: HandoverArgs) -> anyhow::Result<()> {
-    let mut operator = args.operator.open()?;
+    let mut operator =
+        args.to.as_ref().map_or_else(|| args.operator.open(), |to| open_its_group(&args.operator, to))?;
     let mut status = operator.status()?;
     if args.to.is_none() || args.to != status.primary {
         let request = AdminRequest::HandOver(args.to.clone());
@@ -65,6 +66,13 @@ pub fn handover(args: HandoverArgs) -> anyhow::Result<()> {
     say_who_leads(&status)
 }
 
+fn open_its_group(args: &OperatorArgs, master: &Address) -> anyhow::Result<Operator> {
+    if args.connect.groups()?.lines().len() == 1 {
+        return args.open();
+    }
+    Ok(args.open_for(master.as_str(), |status| entry(status, master).is_some())?.operator)
+}
+
 fn say_who_leads(status: &ClusterStatus) -> anyhow::Result<()> {
     let primary = status.primary.as_ref().context("there is no primary")?;
     Ok(output::line(format_args!("{primary} is the primary, at epoch {}", status.epoch))?)
@@ -73,7 +81,7 @@ fn say_who_leads(status: &ClusterStatus) -> anyhow::Result<()> {
 pub fn change(change: Change) -> anyhow::Result<()> {
     let status = match change {
         Change::Add(args) => add(&args)?,
-        Change::Remove(args) => remove(&mut args.operator.open()?, &args.address)?,
+        Change::Remove(args) => remove(&mut open_its_group(&args.operator, &args.address)?, &args.address)?,
         Change::Trim { operator: args, mut leaving } => {
             let mut operator = args.open()?;
             let mut status = match operator.status() {
@@ -106,8 +114,10 @@ fn votes(status: &ClusterStatus, address: &Address) -> bool {
 
 /// The masters that stay may be away while those that leave serve. Each is asked alone, since most may not exist.
 fn rule_out_service(args: &OperatorArgs, leaving: &[Address]) -> anyhow::Result<()> {
+    let list = args.connect.groups()?.without_file();
+    let security = args.reach().security.with_masters(&list.line(args.one_of(&list)?));
     for address in leaving {
-        let mut admin = args.connect.admin_at(slice::from_ref(address))?;
+        let mut admin = Admin::connect(&security, slice::from_ref(address))?;
         match admin.status(args.timeout / 4) {
             Ok(status) if status.primary.is_some() && votes(&status, address) => bail!(
                 "{address} is serving, but the masters that would stay lead to no primary, so deleting it would stop the \

@@ -15,7 +15,11 @@ use kvkeep_net::ConnectArgs;
 use kvkeep_protocol::limits::MAX_OBJECT_BYTES;
 use kvkeep_units::parse_duration;
 
-use crate::{exit::Failure, operator::parse_timeout, output};
+use crate::{
+    exit::Failure,
+    operator::{check_group, parse_timeout},
+    output,
+};
 
 #[derive(clap::Args)]
 pub struct KeyArgs {
@@ -27,6 +31,9 @@ pub struct KeyArgs {
     /// The deadline of the whole call
     #[arg(long, default_value = "5s", value_parser = parse_timeout)]
     timeout: Duration,
+    /// Only this group: the number of its line in the cluster file, from 0 [default: the first, and for a remove all]
+    #[arg(long, value_name = "NUMBER")]
+    group: Option<usize>,
     /// The body rests encrypted under its key. Such objects are found only with this flag
     #[arg(long)]
     encrypt: bool,
@@ -73,7 +80,13 @@ pub struct GetArgs {
 
 impl KeyArgs {
     fn client(&self) -> anyhow::Result<Client> {
-        let mut config = Config::from_list(self.connect.masters()?, &self.tenant);
+        let list = self.connect.groups()?;
+        let line = self
+            .group
+            .map(|group| check_group(&list, group))
+            .transpose()?
+            .map(|it| list.clone().without_file().line(it));
+        let mut config = Config::from_list(line.map_or_else(|| self.connect.masters(), Ok)?, &self.tenant);
         config.credentials = self.connect.security.credentials.clone();
         config.encrypt = self.encrypt;
         Ok(Client::new(config)?.with_timeout(self.timeout))

@@ -2,28 +2,27 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::{self, BufWriter, Write},
     time::Duration,
 };
 
 use anyhow::bail;
-use kvkeep_net::{AdminError, ConnectArgs};
+use kvkeep_net::ConnectArgs;
 use kvkeep_protocol::{
-    Address,
-    admin::{
-        AdminReply, AdminRequest, ClusterStatus, MAKE_A_NEW_CLUSTER, MasterStatus, NamespaceState, NamespaceStatus,
-        Role,
-    },
+    admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, NamespaceStatus, StoredExtent},
     key_spaces::{KeySpace, KeySpaceStatus},
     mount::Gauge,
-    outcomes::Period,
+    outcomes::{Outcomes, Period},
 };
+use kvkeep_telemetry::GroupView;
 
 use crate::{
     exit::Failure,
-    operator::{OperatorArgs, explain, parse_timeout},
+    groups::Member,
+    operator::{OperatorArgs, check_group, parse_timeout},
     output::{self, size},
+    overview::Observer,
     racks,
 };
 
@@ -37,6 +36,9 @@ pub struct Args {
     /// How long to wait for a primary
     #[arg(long, default_value = "1s", value_parser = parse_timeout)]
     timeout: Duration,
+    /// Only this group: the number of its line in the cluster file, from 0
+    #[arg(long, value_name = "NUMBER")]
+    group: Option<usize>,
     /// List every disk, tenant and problem, and not only the 20 that matter most
     #[arg(long)]
     all: bool,
@@ -46,53 +48,50 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (status, trouble) = match args.connect.admin()?.status(args.timeout) {
-        Ok(mut status) if status.primary.is_some() => {
-            kvkeep_telemetry::add_evident_problems(&mut status);
-            (status, None)
-        }
-        Ok(status) => {
-            let trouble = why_no_primary(&status.waiting_for);
-            (status, Some(trouble))
-        }
-        Err(error @ AdminError::Unreachable) => {
-            (unreachable(&args.connect.masters()?.addresses), Some(error.to_string()))
-        }
-        Err(error) => return Err(explain(error)),
-    };
+    let list = args.connect.groups()?;
+    let only = args.group.map(|group| check_group(&list, group)).transpose()?;
+    let all = Observer::new(args.connect.security.security()).look(&list, only, args.timeout)?;
     let most_rows = if args.all { usize::MAX } else { MOST_ROWS };
     let printed = if args.json {
-        output::json(&status)
+        output::json(&all.to_json())
     } else {
-        output::line(render(&put_in_order(status, most_rows), most_rows)).map_err(Into::into)
+        output::line(render(&put_in_order(all.whole, most_rows), &all.groups, most_rows)).map_err(Into::into)
     };
-    match trouble {
-        Some(trouble) => bail!(Failure::Unavailable(trouble)),
+    // Workers don't need a further group that is still being added.
+    let needed = all.groups.iter().filter(|it| it.number == 0 || only.is_some() || it.line.is_live());
+    match needed.filter_map(|it| Some((it.number, it.trouble.clone()?))).next() {
+        Some((_, trouble)) if list.lines().len() == 1 => bail!(Failure::Unavailable(trouble)),
+        Some((group, trouble)) => bail!(Failure::Unavailable(format!("in group {group}: {trouble}"))),
         None => printed,
     }
 }
 
-fn why_no_primary(waiting_for: &[Address]) -> String {
-    if waiting_for.is_empty() {
-        return AdminError::NoPrimary.to_string();
-    }
-    let masters = waiting_for.iter().map(Address::as_str).collect::<Vec<_>>().join(", ");
-    format!(
-        "there is no primary: the group is waiting for {masters}. Start them. If one is gone for good, start an empty master \
-         at its address. If most are, {MAKE_A_NEW_CLUSTER}"
-    )
+fn group_rows(groups: &[GroupView]) -> Vec<Vec<String>> {
+    let header = "GROUP STATE CLUSTER PRIMARY EPOCH OBJECTS CAPACITY FULL LOADS SAVES";
+    let share_of = |group: &GroupView, blocks: fn(&Outcomes) -> u64| {
+        percent(blocks(&group.status.recent), groups.iter().map(|it| blocks(&it.status.recent)).sum())
+    };
+    let row = |group: &GroupView| {
+        let ((used, capacity), status) = (group.fullness(), &group.status);
+        let names =
+            [group.number.to_string(), group.state().into(), group.id().map_or("-".into(), |id| id.to_string())];
+        let figures = status.primary.as_ref().map(|primary| {
+            let [loads, saves] = [share_of(group, |it| it.loaded_blocks), share_of(group, |it| it.saved_blocks)];
+            let [epoch, objects] = [status.epoch.to_string(), status.objects.to_string()];
+            [primary.to_string(), epoch, objects, size(capacity), percent(used, capacity), loads, saves]
+        });
+        names.into_iter().chain(figures.unwrap_or([(); 7].map(|()| "-".into()))).collect()
+    };
+    [header.split(' ').map(str::to_owned).collect()].into_iter().chain(groups.iter().map(row)).collect()
 }
 
-fn unreachable(masters: &[Address]) -> ClusterStatus {
-    let master = |address: &Address| MasterStatus {
-        address: address.clone(),
-        role: Role::Unreachable,
-        voter: true,
-        version: None,
-        busy: None,
-        rack: None,
-    };
-    ClusterStatus { masters: masters.iter().map(master).collect(), ..Default::default() }
+/// Adds a last column, with the group that has each row's first cell among its `names`.
+fn add_group_column(rows: &mut [Vec<String>], groups: &[GroupView], names: impl Fn(&ClusterStatus) -> Vec<String>) {
+    let named = groups.iter().flat_map(|it| names(&it.status).into_iter().map(|name| (name, it.number.to_string())));
+    let numbers = BTreeMap::from_iter(named);
+    for row in rows.iter_mut().filter(|_| groups.len() > 1) {
+        row.push(numbers.get(&row[0]).cloned().unwrap_or("GROUP".into()));
+    }
 }
 
 /// Where a list will be cut, disks in trouble and large tenants come first, and so does one problem of each kind.
@@ -143,14 +142,18 @@ fn contents(status: &ClusterStatus) -> String {
     }
 }
 
-fn render(status: &ClusterStatus, most_rows: usize) -> String {
+fn render(status: &ClusterStatus, groups: &[GroupView], most_rows: usize) -> String {
     let header = |names: &str| names.split(' ').map(str::to_owned).collect::<Vec<_>>();
     let mut parts = Vec::new();
-    if let Some(cluster) = status.cluster {
+    if groups.len() > 1 {
+        let in_use = groups.iter().filter(|it| it.line.is_live()).count();
+        parts.push(format!("{in_use} groups in use, {} objects{}", status.objects, contents(status)));
+        parts.push(output::table(&group_rows(groups)));
+    } else if let Some(cluster) = status.cluster {
         parts.push(format!("cluster {cluster}, epoch {}, {} objects", status.epoch, status.objects));
         parts[0] += &contents(status);
     }
-    parts.extend(takeover(status));
+    parts.extend(groups.iter().filter_map(|group| takeover(&group.status)));
     parts.extend(clients(status));
     if !status.problems.is_empty() {
         let lines = status.problems.iter().map(|problem| vec![format!("problem: {}", problem.message)]);
@@ -177,7 +180,7 @@ fn render(status: &ClusterStatus, most_rows: usize) -> String {
             .chain([version(&disk.version)])
             .collect()
     }));
-    let witnesses = witness_rows("WITNESS", status.witnesses.iter());
+    let mut witnesses = witness_rows("WITNESS", status.witnesses.iter());
     let mut seats =
         witness_rows("WITNESS-SEAT", status.namespaces.iter().chain(&status.witnesses).filter(|it| it.seated));
     // Their states and versions are in the other tables.
@@ -225,6 +228,12 @@ fn render(status: &ClusterStatus, most_rows: usize) -> String {
     parts.extend(racks::render(status));
     racks::add_column(&mut masters, &Vec::from_iter(status.masters.iter().map(|it| it.rack.as_deref())));
     racks::add_column(&mut disks, &Vec::from_iter(status.namespaces.iter().map(|it| it.rack.as_deref())));
+    add_group_column(&mut masters, groups, |it| it.masters.iter().map(|master| master.address.to_string()).collect());
+    for rows in [&mut disks, &mut witnesses, &mut seats] {
+        add_group_column(rows, groups, |it| {
+            it.namespaces.iter().chain(&it.witnesses).map(|disk| disk.id.to_string()).collect()
+        });
+    }
     parts.extend(
         [masters, disks, witnesses, seats, tenants, key_spaces, misses]
             .iter()
@@ -322,15 +331,26 @@ fn state(disk: &NamespaceStatus) -> String {
 /// Streams, since a large cluster's dump is gigabytes.
 pub fn dump(args: OperatorArgs) -> anyhow::Result<()> {
     let mut out = BufWriter::new(io::stdout().lock());
-    let mut written = Ok(());
-    let streamed = args.open()?.admin.stream(AdminRequest::Dump, args.timeout, |page| {
-        if let (AdminReply::Extents(extents), Ok(())) = (page, &written) {
-            written = extents.iter().try_for_each(|extent| {
-                serde_json::to_writer(&mut out, extent)?;
-                out.write_all(b"\n")
-            });
-        }
-    });
-    written.and_then(|()| out.flush())?;
-    streamed.map(drop).map_err(explain)
+    for Member { mut operator, .. } in args.open_each()?.members {
+        let (mut written, group) = (Ok(()), operator.is_one_of_several.then_some(operator.group));
+        let streamed = operator.admin.stream(AdminRequest::Dump, args.timeout, |page| {
+            if let (AdminReply::Extents(extents), Ok(())) = (page, &written) {
+                written = extents.iter().try_for_each(|extent| {
+                    serde_json::to_writer(&mut out, &DumpLine { extent, group })?;
+                    out.write_all(b"\n")
+                });
+            }
+        });
+        written.and_then(|()| out.flush())?;
+        streamed.map_err(|error| operator.explain(error))?;
+    }
+    Ok(())
+}
+
+#[derive(serde::Serialize)]
+struct DumpLine<'a> {
+    #[serde(flatten)]
+    extent: &'a StoredExtent,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    group: Option<usize>,
 }

@@ -14,7 +14,8 @@ use serde_json::json;
 use crate::{
     evictions::Eviction,
     exit::Failure,
-    operator::{Operator, OperatorArgs},
+    groups::{Groups, Member},
+    operator::{Operator, OperatorArgs, Reach},
     output::{self, size},
 };
 
@@ -24,6 +25,7 @@ const LONGEST_PURGE: Duration = Duration::from_secs(7 * 24 * 3600);
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
+#[command(mut_arg("group", |group| group.hide(true)))]
 pub struct QuotaArgs {
     #[command(flatten)]
     operator: OperatorArgs,
@@ -41,6 +43,7 @@ pub struct QuotaArgs {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("group", |group| group.hide(true)))]
 pub struct PurgeArgs {
     #[command(flatten)]
     operator: OperatorArgs,
@@ -69,55 +72,64 @@ fn parse_tenant(name: &str) -> Result<String, kvkeep_net::Error> {
     }
 }
 
-fn listed(operator: &mut Operator, id: TenantId) -> anyhow::Result<Option<TenantStatus>> {
-    Ok(operator.status()?.tenants.into_iter().find(|tenant| tenant.id == id))
+/// What each group says of the tenant.
+fn listed(groups: &Groups, id: TenantId) -> Vec<Option<TenantStatus>> {
+    groups.members.iter().map(|it| it.status.tenants.iter().find(|tenant| tenant.id == id).cloned()).collect()
 }
 
 pub fn quota(args: QuotaArgs) -> anyhow::Result<()> {
-    let (mut operator, id) = (args.operator.open()?, TenantId::of(&args.tenant));
-    let mut tenant = listed(&mut operator, id)?;
-    if tenant.is_none() {
+    let (mut groups, id) = (args.operator.open_whole()?, TenantId::of(&args.tenant));
+    if listed(&groups, id).iter().all(Option::is_none) {
         output::note(format_args!("no tenant named {:?} has stored anything yet", args.tenant));
     }
     if let Some(Limit(bytes)) = args.limit {
-        if let Some((tenant, quota)) = tenant.as_ref().zip(bytes) {
+        if let Some(quota) = bytes {
             let (cause, holder) = (format!("a quota of {}", size(quota)), format!("{:?}", args.tenant));
-            Eviction::by_quota(tenant, quota).confirm(&cause, &holder, args.force)?;
+            let used = listed(&groups, id).into_iter().map(|tenant| tenant.map_or(0, |it| it.used));
+            Eviction::by_quota(used.zip(groups.shares(id, quota))).confirm(&cause, &holder, args.force)?;
         }
-        operator.request(AdminRequest::SetQuota { tenant: id, bytes })?;
-        operator.request(AdminRequest::NameTenant(args.tenant.clone()))?;
-        tenant = listed(&mut operator, id)?;
+        groups.set_quota(id, Some(&args.tenant), bytes)?;
+        for member in &mut groups.members {
+            member.status = member.operator.status()?;
+        }
     }
-    let (used, quota, kept, seconds) =
-        tenant.map(|it| (it.used, it.quota, it.kept, it.kept_seconds)).unwrap_or_default();
+    let parts = Vec::from_iter(listed(&groups, id).into_iter().flatten());
+    let (used, kept) = parts.iter().fold((0, 0), |(used, kept), it| (used + it.used, kept + it.kept));
+    let quota = parts.iter().find_map(TenantStatus::quota_in_all);
     if args.json {
         return output::json(&json!({"id": id, "name": args.tenant, "used": used, "quota": quota, "kept": kept}));
     }
     let limit = quota.map_or("no quota".into(), |bytes| format!("a quota of {}", size(bytes)));
     output::line(format_args!("{} used, with {limit}", size(used)))?;
-    if quota.is_some_and(|quota| kept > quota) {
+    let waiting = parts.iter().filter(|it| it.quota.is_some_and(|share| it.kept > share));
+    if let Some(seconds) = waiting.map(|it| it.kept_seconds).max() {
         output::line(format_args!("{} is kept, so the quota waits for up to {seconds} s", size(kept)))?;
     }
     Ok(())
 }
 
 pub fn purge(args: PurgeArgs) -> anyhow::Result<()> {
-    let (mut operator, id) = (args.operator.open()?, TenantId::of(&args.tenant));
-    let tenant = listed(&mut operator, id)?;
+    let (groups, id) = (args.operator.open_whole()?, TenantId::of(&args.tenant));
+    let parts = Vec::from_iter(listed(&groups, id).into_iter().flatten());
     ensure!(
-        tenant.is_some() || args.force,
+        !parts.is_empty() || args.force,
         "the cluster knows no tenant named {:?}, so nothing was purged. `kvkeep status` lists its tenants. To erase \
          what a tenant that is no longer listed may have left, add --force",
         args.tenant
     );
-    let mut patient = Operator { timeout: LONGEST_PURGE, ..args.operator.open()? };
-    let (sender, answer) = mpsc::channel();
-    thread::spawn(move || sender.send(patient.request(AdminRequest::Purge(id))));
-    wait_while_erasing(&mut operator, &answer)?;
-    output::line(format_args!("purged {}", size(tenant.map_or(0, |tenant| tenant.used))))?;
-    // The purge has taken effect, whether or not this can be asked.
-    let problems = operator.status().map(|status| status.problems).unwrap_or_default();
-    for unfinished in problems.iter().filter(|problem| problem.kind == "purge_unfinished") {
+    let patient = Reach { timeout: LONGEST_PURGE, ..args.operator.reach() };
+    // The masters must be told the list that this purge goes by, even if the file gains a group meanwhile.
+    let list = groups.list.clone().without_file();
+    let problems = kvkeep_cluster::in_parallel(groups.members, |Member { mut operator, .. }| {
+        let mut patient = patient.open(&list, operator.group)?;
+        let (sender, answer) = mpsc::channel();
+        thread::spawn(move || sender.send(patient.request(AdminRequest::Purge(id))));
+        wait_while_erasing(&mut operator, &answer)?;
+        // The purge has taken effect, whether or not this can be asked.
+        Ok(operator.status().map(|status| status.problems).unwrap_or_default())
+    })?;
+    output::line(format_args!("purged {}", size(parts.iter().map(|tenant| tenant.used).sum())))?;
+    for unfinished in problems.iter().flatten().filter(|problem| problem.kind == "purge_unfinished") {
         eprintln!("{} It does so when it is back in service, and its index can be read.", unfinished.message);
     }
     Ok(())
@@ -133,10 +145,13 @@ fn wait_while_erasing(operator: &mut Operator, answer: &mpsc::Receiver<anyhow::R
             0 => match answer.recv_timeout(ANSWER_TIME) {
                 Ok(outcome) => return outcome,
                 Err(_) => {
-                    bail!(Failure::Unavailable("the purge was not confirmed in time, and may have taken effect".into()))
+                    let which = operator.prefix();
+                    bail!(Failure::Unavailable(format!(
+                        "{which}the purge was not confirmed in time, and may have taken effect"
+                    )))
                 }
             },
-            disks => output::note(format_args!("still erasing. Disks left: {disks}")),
+            disks => output::note(format_args!("{}still erasing. Disks left: {disks}", operator.prefix())),
         }
     }
 }

@@ -6,25 +6,29 @@
 use std::{
     fs::{self, File, TryLockError},
     io,
+    net::SocketAddr,
     path::Path,
+    sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail, ensure};
 use kvkeep_cluster::{Cluster, Process, catch_interrupts, interrupted};
-use kvkeep_net::cluster_file;
+use kvkeep_net::{Security, cluster_file};
 use kvkeep_protocol::{
-    ClusterId, MasterList,
+    ClusterId, GroupList, MasterList,
     admin::{ClusterStatus, Problem},
 };
 use serde_json::json;
 
 pub use crate::layout::Args;
 use crate::{
-    init::ENOUGH_SEATS,
+    groups,
+    init::{ENOUGH_SEATS, Place},
     layout::{self, Growth},
-    output,
+    operator::Reach,
+    output, watch,
 };
 
 /// How long a start may take before `up` says what it is waiting for.
@@ -106,20 +110,17 @@ fn serve(groups: &mut [(Cluster, Growth)], description: &Path) -> anyhow::Result
         growth.record(cluster)?;
         running.push((group, cluster));
     }
-    output::replace_file(description, &describe(&running, &file)?)?;
     let first = &running[0].1;
-    let (size, masters) = match running.len() {
-        1 => (format!("{} masters and {} nodes", first.masters.len(), first.nodes.len()), first.masters_flag()),
-        count => (
-            format!("{count} groups of {} masters and {} nodes", first.masters.len(), first.nodes.len()),
-            file.display().to_string(),
-        ),
+    let each = format!("{} masters and {} nodes", first.masters.len(), first.nodes.len());
+    let (size, masters, page) = match cluster_file::read(&file)?.filter(|it| it.lines().len() > 1) {
+        None => (each, first.masters_flag(), first.masters[0].address.to_string()),
+        Some(list) => (format!("{} groups of {each}", running.len()), list.to_string(), serve_page(list)?.to_string()),
     };
+    output::replace_file(description, &describe(&running, &file, &page)?)?;
     // Whoever started this may have stopped reading, and the cluster must stay up all the same.
     let _ = output::line(format_args!(
-        "kvkeep is up with {size}, and logs to {}. Ctrl-C stops it.\nIts status page is http://{}/\n  export KVKEEP_MASTERS={masters}",
+        "kvkeep is up with {size}, and logs to {}. Ctrl-C stops it.\nIts status page is http://{page}/\n  export KVKEEP_MASTERS={masters}",
         first.dir().display(),
-        first.masters[0].address,
     ));
     while !interrupted() {
         thread::sleep(POLL);
@@ -132,6 +133,16 @@ fn serve(groups: &mut [(Cluster, Growth)], description: &Path) -> anyhow::Result
         }
     }
     Ok(())
+}
+
+/// A master's own page shows only its group.
+fn serve_page(list: GroupList) -> anyhow::Result<SocketAddr> {
+    let (sender, address) = mpsc::channel();
+    thread::spawn(move || {
+        let served = watch::serve(&Security::default(), &list, "127.0.0.1:0", |address| _ = sender.send(Ok(address)));
+        served.map_err(|error| sender.send(Err(error)).is_ok())
+    });
+    address.recv()?
 }
 
 /// Starts a group's processes, and waits until it is ready. False if that is interrupted.
@@ -177,8 +188,12 @@ fn start(cluster: &mut Cluster, group: usize, file: &Path, is_unfinished: bool) 
     }
     let line = MasterList { is_pending: false, ..line.expect("the loop has waited for it") };
     (cluster.spec.name, cluster.id) = (line.name, line.id);
-    let groups = cluster_file::read(file)?.unwrap_or_default().with_line(group, line)?;
-    output::replace_file(file, groups.to_text().as_bytes()).map(|()| true)
+    let place = Place::File(file.into());
+    if is_unfinished && group > 0 {
+        let reach = Reach { security: Security::default(), timeout: PATIENCE };
+        groups::enlist(&reach, place.read()?.unwrap_or_default(), group, None)?;
+    }
+    place.update(|lines| Ok(lines.with_line(group, line)?)).map(|_| true)
 }
 
 /// Writes the group's line, unless that is finished and names another cluster.
@@ -200,7 +215,7 @@ fn record_id(
     output::replace_file(file, groups.with_line(group, line.clone())?.to_text().as_bytes()).map(|()| line)
 }
 
-fn describe(groups: &[(usize, &mut Cluster)], file: &Path) -> anyhow::Result<Vec<u8>> {
+fn describe(groups: &[(usize, &mut Cluster)], file: &Path, page: &str) -> anyhow::Result<Vec<u8>> {
     let (mut processes, mut witnesses) = (Vec::new(), Vec::new());
     for (group, cluster) in groups {
         let entry = |role, process: &Process| {
@@ -225,6 +240,7 @@ fn describe(groups: &[(usize, &mut Cluster)], file: &Path) -> anyhow::Result<Vec
         "id": first.id,
         "name": first.id,
         "cluster_file": file.to_string_lossy(),
+        "page": format!("http://{page}/"),
         "masters": first.addresses(),
         "processes": processes,
         "witnesses": witnesses,

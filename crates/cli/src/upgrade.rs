@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::bail;
+use anyhow::{Context, bail, ensure};
 use kvkeep_protocol::{
     Release,
     admin::{AdminReply, AdminRequest},
@@ -10,7 +10,8 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    operator::{Operator, OperatorArgs, explain},
+    groups::{Groups, Member},
+    operator::{Operator, OperatorArgs},
     output,
 };
 
@@ -37,26 +38,60 @@ pub enum Step {
 pub fn run(step: Step) -> anyhow::Result<()> {
     match step {
         Step::Status { operator, json } => {
-            let status = status(&mut operator.open()?)?;
+            let each = each_status(&mut operator.open_each()?)?;
+            let status = each.into_iter().reduce(merge).context("no group is in use")?;
             if json { output::json(&status) } else { Ok(output::line(render(&status))?) }
         }
         Step::Finish { operator, skip_dormant } => {
-            let mut operator = operator.open()?;
-            let before = status(&mut operator)?.level;
-            operator.request(AdminRequest::FinishUpgrade { skip_dormant })?;
-            Ok(output::line(match status(&mut operator)?.level {
-                level if level > before => format!("finished: the cluster is now at {level}"),
-                level => format!("nothing to finish: the cluster is at {level}, the newest that its servers support"),
-            })?)
+            let mut groups = operator.open_each()?;
+            let each = each_status(&mut groups)?;
+            // Once one group has gone on, the earlier release can't be put back for the others either.
+            if let Some(whole) = each.iter().cloned().reduce(merge).filter(|it| each.len() > 1 && it.level < it.target)
+            {
+                let behind = Vec::from_iter(whole.behind().filter(|it| !(skip_dormant && it.dormant)));
+                ensure!(
+                    behind.is_empty(),
+                    "nothing was changed, since these are behind:{}",
+                    list_servers(behind.into_iter())
+                );
+            }
+            for (Member { operator, .. }, before) in groups.members.iter_mut().zip(each) {
+                operator.request(AdminRequest::FinishUpgrade { skip_dormant })?;
+                let outcome = match status(operator)?.level {
+                    level if level > before.level => format!("finished: the cluster is now at {level}"),
+                    level => {
+                        format!("nothing to finish: the cluster is at {level}, the newest that its servers support")
+                    }
+                };
+                output::line(operator.prefix() + &outcome)?;
+            }
+            Ok(())
         }
     }
 }
 
 pub fn status(operator: &mut Operator) -> anyhow::Result<UpgradeStatus> {
-    match operator.admin.request(AdminRequest::UpgradeStatus, operator.timeout).map_err(explain)? {
+    match operator.admin.request(AdminRequest::UpgradeStatus, operator.timeout).map_err(|it| operator.explain(it))? {
         AdminReply::Upgrade(status) => Ok(*status),
         other => bail!("the primary answered with {other:?}"),
     }
+}
+
+fn each_status(groups: &mut Groups) -> anyhow::Result<Vec<UpgradeStatus>> {
+    groups.members.iter_mut().map(|member| status(&mut member.operator)).collect()
+}
+
+/// Two groups as one. A worker is a client of both, and counts once.
+fn merge(mut whole: UpgradeStatus, more: UpgradeStatus) -> UpgradeStatus {
+    (whole.level, whole.target) = (whole.level.min(more.level), whole.target.max(more.target));
+    whole.servers.extend(more.servers);
+    for clients in more.clients {
+        match whole.clients.iter_mut().find(|it| it.release == clients.release) {
+            Some(known) => known.count = known.count.max(clients.count),
+            None => whole.clients.push(clients),
+        }
+    }
+    whole
 }
 
 /// A row for each release, so it stays short however large the cluster is.

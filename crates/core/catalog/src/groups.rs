@@ -1,4 +1,4 @@
-//! The other groups of masters that share this cluster's cache. Only the first group logs them. No command depends on them.
+//! The groups of masters that make up this cluster's cache, its own among them. No command depends on them.
 
 use std::collections::BTreeMap;
 

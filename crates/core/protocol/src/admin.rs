@@ -1,6 +1,6 @@
 //! What an operator asks of the masters.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, ops::AddAssign, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +92,16 @@ pub enum AdminRequest {
     Init {
         succeeds: Option<ClusterId>,
     },
+    /// Logs one of the cache's groups. Once it is logged as retired it stays so.
+    NoteGroup(NotedGroup),
+    /// A `SetQuota` of this group's share, which also logs the quota over all groups.
+    ShareQuota {
+        tenant: TenantId,
+        share: Option<u64>,
+        whole: Option<u64>,
+    },
+    /// A `PurgeOnce` from a caller whose list has these groups. It is refused if the log names another that is in use.
+    PurgeAmong(TenantId, ExtentGeneration, Vec<ClusterId>),
     #[cfg(feature = "next-release")]
     Note(u64),
     /// What a request from a later release is read as. It is refused in these words.
@@ -176,9 +186,27 @@ pub struct ClusterStatus {
     #[wire(added)]
     #[serde(default)]
     pub settled_seats: u32,
+    /// The cache's groups, as far as this cluster has been told. Empty if it has always been the only one.
+    #[wire(added)]
+    #[serde(default)]
+    pub noted_groups: Vec<NotedGroup>,
     #[cfg(feature = "next-release")]
     #[wire(added)]
     pub note: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, Serialize, Deserialize)]
+pub struct NotedGroup {
+    pub id: ClusterId,
+    pub is_retired: bool,
+}
+
+impl NotedGroup {
+    /// The ids that none of these notes retires or succeeds, each once.
+    pub fn in_use(notes: &[Self]) -> BTreeSet<ClusterId> {
+        let is_over = |id| notes.iter().any(|it| it.id == id && it.is_retired || it.id.succeeds(id));
+        BTreeSet::from_iter(notes.iter().map(|it| it.id)).into_iter().filter(|&id| !is_over(id)).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Wire, Serialize, Deserialize)]
@@ -342,9 +370,17 @@ pub struct TenantStatus {
     /// Those that its workers use now, or some of them if they are many.
     pub key_spaces: Vec<KeySpaceStatus>,
     pub last_minute: Period,
+    /// Its quota over all groups, if that has been divided. One group's `quota` is then its share.
+    #[wire(added)]
+    #[serde(default)]
+    pub whole_quota: Option<u64>,
 }
 
 impl TenantStatus {
+    pub fn quota_in_all(&self) -> Option<u64> {
+        self.whole_quota.or(self.quota)
+    }
+
     /// Its name, or failing that its id.
     pub fn label(&self) -> String {
         self.name.clone().unwrap_or_else(|| self.id.to_string())
@@ -375,6 +411,19 @@ pub struct Totals {
     pub copied: u64,
     /// Lookups by how long they waited for a quorum. Bucket `i` is from 2^i up to 2^(i+1) microseconds.
     pub lookup_micros: [u64; 24],
+}
+
+impl AddAssign for Totals {
+    fn add_assign(&mut self, more: Self) {
+        self.add_lookups(&more);
+        self.saved += more.saved;
+        self.declined += more.declined;
+        self.pins_refused += more.pins_refused;
+        self.evicted += more.evicted;
+        self.lost += more.lost;
+        self.corrupt += more.corrupt;
+        self.copied += more.copied;
+    }
 }
 
 impl Totals {

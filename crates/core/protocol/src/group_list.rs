@@ -53,6 +53,11 @@ impl GroupList {
         Self(self.0.into_iter().map(|line| MasterList { file: Some(path.to_owned()), ..line }).collect())
     }
 
+    /// The same lines as a fixed list.
+    pub fn without_file(self) -> Self {
+        Self(self.0.into_iter().map(|line| MasterList { file: None, ..line }).collect())
+    }
+
     pub fn file(&self) -> Option<&Path> {
         self.first().file.as_deref()
     }
@@ -115,7 +120,7 @@ impl GroupList {
 
     /// The contents of its cluster file.
     pub fn to_text(&self) -> String {
-        self.0.iter().map(|line| format!("{}\n", MasterList { file: None, ..line.clone() })).collect()
+        self.clone().without_file().0.iter().map(|line| format!("{line}\n")).collect()
     }
 }
 

@@ -20,7 +20,8 @@ pub fn read(path: &Path) -> Result<Option<GroupList>, Error> {
     read_after(path, None)
 }
 
-fn read_after(path: &Path, known: Option<&GroupList>) -> Result<Option<GroupList>, Error> {
+/// As [`read`], and fails unless the file can be a later version of the `known` one.
+pub fn read_after(path: &Path, known: Option<&GroupList>) -> Result<Option<GroupList>, Error> {
     let fail = |problem: String| Error::ClusterFile { path: path.to_owned(), problem };
     let text = match read_text(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),

@@ -3,6 +3,7 @@
 import { MAX_ROWS, drawDisks, expected, isServing } from "./disks.js";
 import { badges, byId, cell, element, keyed, show } from "./dom.js";
 import { adjective, age, bytes, count, groupBy, share, sum } from "./format.js";
+import { drawGroups, isSeveral } from "./groups.js";
 import { compression, drawTenants, label } from "./tenants.js";
 import { drawTraffic } from "./traffic.js";
 
@@ -37,7 +38,7 @@ async function ask(origin) {
   }
 }
 
-const leads = ({ master, status }) => status.primary !== null && (master === null || master === status.primary);
+const leads = ({ master, status }) => (master === null ? status.groups.some(({ primary }) => primary) : master === status.primary);
 
 function bestView() {
   const rank = (a, b) => b.status.epoch - a.status.epoch || leads(b) - leads(a) || b.status.position - a.status.position;
@@ -70,18 +71,19 @@ function drawKeySpaces(status) {
 }
 
 // A master that is not the primary may be wrong about the others, so then each has only its own word, or none.
-function drawMasters({ masters, epoch }, live) {
+function drawMasters(status, live) {
+  const { masters, epoch } = status;
   const ownWord = (address) => {
     const role = views.get(`http://${address}`)?.status.masters.find((own) => own.address === address)?.role;
     return role ?? (servedByWatch ? "unknown" : "unreachable");
   };
-  const item = ({ address, role, voter, version, busy }) => {
+  const item = ({ address, role, voter, version, busy, group }) => {
     const load = element("span", "busy", live && busy ? `${busy.part} ${busy.percent}% busy ` : "");
     const notes = [voter ? "" : "no vote ", load, element("span", "quiet", version ?? "")];
-    return keyed(address, element("li", "", address, " ", ...badges([live ? role : ownWord(address)]), ...notes));
+    return keyed(address, element("li", "", isSeveral(status) ? `Group ${group}: ` : "", address, " ", ...badges([live ? role : ownWord(address)]), ...notes));
   };
   show("masters", ...masters.map(item));
-  show("epoch", `epoch ${epoch}`);
+  show("epoch", isSeveral(status) ? "" : `epoch ${epoch}`);
 }
 
 // One full link among idle ones calls for more time or copies, and all of them full for more nodes.
@@ -91,17 +93,20 @@ function bottleneck(saturated) {
 }
 
 // It holds no figure that changes while the cluster's state does not, since each change is read aloud.
-function health({ primary, problems, namespaces, saturated }) {
-  if (!problems.length) return ["healthy", `Healthy. Primary ${primary}`];
+function health(status) {
+  const { primary, problems, namespaces, saturated, groups } = status;
+  const leaders = isSeveral(status) ? `${groups.filter(({ state }) => state === "serving").length} groups serve` : `Primary ${primary}`;
+  if (!problems.length) return ["healthy", `Healthy. ${leaders}`];
   const reasons = [...groupBy(problems, "kind")].map(([kind, { length, 0: first }]) => {
     const state = `${length === 1 ? "is" : "are"} ${adjective(kind)}`;
     if (kind.startsWith("disk_")) return `${count(length)} of ${count(expected(namespaces))} disks ${state}`;
     if (/^master_(unreachable|recovering|saturated)$/.test(kind)) return `${length === 1 ? `master ${first.subject}` : `${length} masters`} ${state}`;
+    if (kind === "group_down") return `${length === 1 ? `group ${first.subject}` : `${length} groups`} ${length === 1 ? "is" : "are"} down`;
     if (kind === "no_failover") return "no master to spare";
     if (kind === "late_loads") return `loads are late, and ${bottleneck(saturated)}`;
     return kind.replaceAll("_", " ");
   });
-  const leader = problems.some(({ kind }) => /^master_|^no_failover$/.test(kind)) ? `. Primary ${primary}` : "";
+  const leader = problems.some(({ kind }) => /^master_|^no_failover$/.test(kind)) ? `. ${leaders}` : "";
   const serves = namespaces.some(isServing);
   return [serves ? "degraded" : "down", `${serves ? "Degraded" : "Down"}: ${reasons.join("; ")}${leader}`];
 }
@@ -149,6 +154,7 @@ function draw() {
   drawTraffic(live ? view : null);
   if (!shown) return;
   drawContents(shown.status);
+  drawGroups((view ?? shown).status);
   drawTenants(shown.status);
   drawKeySpaces(shown.status);
   drawMasters((view ?? shown).status, live);

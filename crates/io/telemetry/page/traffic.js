@@ -14,11 +14,13 @@ let previous = null;
 
 export const askedBlocks = (outcomes) => outcomes.loaded_blocks + outcomes.failed_blocks + outcomes.missed_blocks;
 
+const reigns = ({ epoch, groups }) => String(groups?.map((group) => [group.state, group.epoch, group.primary]) ?? epoch);
+
 // Totals are each master's own, so only two answers from one reign can be subtracted.
 function record(view) {
   if (view === previous) return;
   const step = { at: view?.at ?? performance.now() };
-  if (view && previous?.status.epoch === view.status.epoch) {
+  if (view && previous && reigns(previous.status) === reigns(view.status)) {
     const [now, then] = [view.status.totals, previous.status.totals];
     const grown = Object.entries(view.status.outcomes).map(([name, total]) => [name, total - previous.status.outcomes[name]]);
     const got = Object.fromEntries(grown);

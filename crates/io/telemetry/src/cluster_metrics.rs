@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt::Write};
 
 use kvkeep_protocol::{
-    admin::{ClusterStatus, NamespaceState, NamespaceStatus, Role, TenantStatus, Totals},
+    admin::{ClusterStatus, NamespaceState, NamespaceStatus, NotedGroup, Role, TenantStatus, Totals},
     outcomes::{Misses, Outcomes},
 };
 
@@ -37,6 +37,10 @@ fn labels(pairs: &[(&str, &str)]) -> String {
 pub(crate) fn render(status: &ClusterStatus, leads: bool) -> String {
     let mut out = Exposition(String::new());
     out.one("kvkeep_cluster_primary", "1 if this master is the primary.", leads.into());
+    let id = status.cluster.map(|id| id.to_string());
+    out.by("kvkeep_cluster_info", "The id of this master's group.", "cluster_id", id.as_deref().map(|id| (id, 1)));
+    let groups = NotedGroup::in_use(&status.noted_groups).len().max(1);
+    out.one("kvkeep_cluster_groups", "Groups in use, each of which needs a primary.", groups as u64);
     out.one("kvkeep_cluster_epoch", "The latest epoch that this master knows.", status.epoch.0.into());
     out.one("kvkeep_cluster_position", "The last log position that this master applied.", status.position);
     out.one("kvkeep_cluster_waiting_for", "Masters that an election must wait for.", status.waiting_for.len() as u64);
@@ -231,7 +235,7 @@ fn describe_cluster(out: &mut Exposition, status: &ClusterStatus) {
     each("kvkeep_tenant_pinned_bytes", "Those of its bytes that are pinned.", |tenant| Some(tenant.pinned));
     each("kvkeep_tenant_kept_bytes", "Those of its pinned bytes that are kept.", |tenant| Some(tenant.kept));
     each("kvkeep_tenant_keep_limit_bytes", "The most that it may pin and keep.", |tenant| Some(tenant.keep_limit));
-    each("kvkeep_tenant_quota_bytes", "A tenant's quota.", |tenant| tenant.quota);
+    each("kvkeep_tenant_quota_bytes", "This group's share of a tenant's quota.", |tenant| tenant.quota);
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod cluster_metrics;
 mod exposition;
 mod log_queue;
 mod logs;
+mod overview;
 mod problems;
 mod racks;
 mod recorder;
@@ -19,6 +20,7 @@ mod server;
 
 pub use log_queue::{flush_logs, log_line};
 pub use logs::LogArgs;
+pub use overview::{GroupView, Overview, disagreements, shares_of_quota};
 pub use problems::add_evident_problems;
 pub use recorder::{CounterLog, record_metrics};
 pub use server::{WebServer, serve_master, serve_node, serve_page, web_descriptors};

@@ -16,8 +16,9 @@ use kvkeep_protocol::{
     Address,
     admin::{ClusterStatus, Role},
 };
+use serde_json::{Value, json};
 
-use crate::{add_evident_problems, cluster_metrics, exposition, recorder};
+use crate::{Overview, cluster_metrics, exposition, recorder};
 
 /// However many ask, a master builds its status no more often than this.
 const STATUS_REUSED_FOR: Duration = Duration::from_millis(100);
@@ -28,33 +29,25 @@ const UNTRUSTED: &str = "This needs HTTPS, with an operator's or a monitor's cre
     To see the status page in a browser, run `kvkeep watch`.\n";
 
 pub(crate) enum Subject {
-    Master(Address, StatusSource),
+    Master(Address, Source<ClusterStatus>),
     Node(Box<dyn Fn() -> bool + Send + Sync>),
-    /// A cluster seen from outside, through whichever master leads.
-    Cluster(StatusSource),
+    /// A cache seen from outside, through whichever masters lead.
+    Cluster(Source<Overview>),
 }
 
-type Fetched = (Instant, Option<Arc<ClusterStatus>>);
+type Fetched<T> = (Instant, Option<Arc<T>>);
 
-pub(crate) struct StatusSource {
-    fetch: Box<dyn Fn() -> Option<ClusterStatus> + Send + Sync>,
-    last: Mutex<Option<Fetched>>,
+pub(crate) struct Source<T> {
+    fetch: Box<dyn Fn() -> Option<T> + Send + Sync>,
+    last: Mutex<Option<Fetched<T>>>,
 }
 
-impl StatusSource {
-    /// `fetch` gives the view of the master `of`, or else the primary's whenever it names one.
-    pub fn new(of: Option<Address>, fetch: impl Fn() -> Option<ClusterStatus> + Send + Sync + 'static) -> Self {
-        let fetch = move || {
-            let mut status = fetch()?;
-            if status.primary.as_ref().is_some_and(|primary| of.as_ref().is_none_or(|own| own == primary)) {
-                add_evident_problems(&mut status);
-            }
-            Some(status)
-        };
+impl<T> Source<T> {
+    pub fn new(fetch: impl Fn() -> Option<T> + Send + Sync + 'static) -> Self {
         Self { fetch: Box::new(fetch), last: Mutex::default() }
     }
 
-    fn get(&self) -> Option<Arc<ClusterStatus>> {
+    fn get(&self) -> Option<Arc<T>> {
         let mut last = self.last.lock().unwrap();
         last.take_if(|(at, _)| at.elapsed() > STATUS_REUSED_FOR);
         let fetch = || {
@@ -72,6 +65,7 @@ impl Subject {
             return reply(StatusCode::METHOD_NOT_ALLOWED, TEXT, "Everything here is read-only.\n");
         }
         let ok = |kind, body: &str| reply(StatusCode::OK, kind, body);
+        let silent = || verdict(false, "not answering");
         match (request.uri.path(), self) {
             ("/healthz", Self::Master(_, source)) => verdict(source.get().is_some(), "not answering"),
             ("/healthz", _) => verdict(true, ""),
@@ -83,12 +77,18 @@ impl Subject {
                 "Without credentials, ask for this host as 127.0.0.1 or localhost.\n",
             ),
             ("/metrics", Self::Master(..) | Self::Node(_)) => ok("text/plain; version=0.0.4", &self.metrics()),
-            ("/status.json", Self::Master(_, source) | Self::Cluster(source)) => self.status(source, request),
+            ("/status.json", Self::Master(own, source)) => source.get().map_or_else(silent, |status| {
+                status_reply(json!({"master": own, "status": *status}), &status, request)
+            }),
+            ("/status.json", Self::Cluster(source)) => source.get().map_or_else(silent, |all| {
+                status_reply(json!({"master": null, "status": all.to_json()}), &all.whole, request)
+            }),
             ("/", Self::Master(..) | Self::Cluster(_)) => ok("text/html", include_str!("../page/index.html")),
             ("/page.css", _) => ok("text/css", include_str!("../page/page.css")),
             ("/page.js", _) => ok("text/javascript", include_str!("../page/page.js")),
             ("/dom.js", _) => ok("text/javascript", include_str!("../page/dom.js")),
             ("/disks.js", _) => ok("text/javascript", include_str!("../page/disks.js")),
+            ("/groups.js", _) => ok("text/javascript", include_str!("../page/groups.js")),
             ("/format.js", _) => ok("text/javascript", include_str!("../page/format.js")),
             ("/misses.js", _) => ok("text/javascript", include_str!("../page/misses.js")),
             ("/sorting.js", _) => ok("text/javascript", include_str!("../page/sorting.js")),
@@ -101,7 +101,9 @@ impl Subject {
     fn is_ready(&self) -> bool {
         match self {
             Self::Node(ready) => ready(),
-            Self::Cluster(source) => source.get().is_some_and(|status| status.primary.is_some()),
+            Self::Cluster(source) => {
+                source.get().is_some_and(|all| all.groups.iter().any(|it| it.state() == "serving"))
+            }
             Self::Master(own, source) => source.get().is_some_and(|status| {
                 let own = status.masters.iter().find(|master| master.address == *own);
                 status.primary.is_some()
@@ -126,21 +128,18 @@ impl Subject {
         }
         text
     }
+}
 
-    fn status(&self, source: &StatusSource, request: &Parts) -> Response<String> {
-        let Some(status) = source.get() else { return verdict(false, "not answering") };
-        let master = if let Self::Master(own, _) = self { Some(own) } else { None };
-        let body = serde_json::json!({"master": master, "status": *status}).to_string();
-        let mut response = reply(StatusCode::OK, "application/json", &body);
-        // A page that one master served goes on to ask the others, so that it outlives that master.
-        if let Some(origin) = request.headers.get(header::ORIGIN)
-            && let Some(host) = origin.to_str().ok().and_then(|origin| origin.strip_prefix("http://"))
-            && (is_loopback(host) || status.masters.iter().any(|master| master.address.as_str() == host))
-        {
-            response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin.clone());
-        }
-        response
+fn status_reply(body: Value, status: &ClusterStatus, request: &Parts) -> Response<String> {
+    let mut response = reply(StatusCode::OK, "application/json", &body.to_string());
+    // A page that one master served goes on to ask the others, so that it outlives that master.
+    if let Some(origin) = request.headers.get(header::ORIGIN)
+        && let Some(host) = origin.to_str().ok().and_then(|origin| origin.strip_prefix("http://"))
+        && (is_loopback(host) || status.masters.iter().any(|master| master.address.as_str() == host))
+    {
+        response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin.clone());
     }
+    response
 }
 
 fn is_loopback(authority: &str) -> bool {

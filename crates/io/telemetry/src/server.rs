@@ -14,8 +14,8 @@ use tokio::{
 };
 
 use crate::{
-    recorder,
-    routes::{StatusSource, Subject},
+    Overview, add_evident_problems, recorder,
+    routes::{Source, Subject},
 };
 
 const MAX_HEADER_BYTES: usize = 32 << 10;
@@ -40,7 +40,15 @@ pub fn serve_master(
 ) -> io::Result<WebServer> {
     let Role::Master(address) = endpoint.role() else { panic!("only a master serves the status page") };
     recorder::start_at_zero(recorder::RARE_ON_MASTERS);
-    serve(endpoint, Subject::Master(address.clone(), StatusSource::new(Some(address.clone()), status)))
+    let own = address.clone();
+    let judged = move || {
+        let mut status = status()?;
+        if status.primary.as_ref() == Some(&own) {
+            add_evident_problems(&mut status);
+        }
+        Some(status)
+    };
+    serve(endpoint, Subject::Master(address.clone(), Source::new(judged)))
 }
 
 /// Serves HTTP on the node's own port. `ready` says whether its disks are open.
@@ -52,12 +60,12 @@ pub fn serve_node(endpoint: &Endpoint, ready: impl Fn() -> bool + Send + Sync + 
 /// Serves the status page alone, for ever, on a loopback address. `listening` hears which.
 pub fn serve_page(
     address: &str,
-    status: impl Fn() -> Option<ClusterStatus> + Send + Sync + 'static,
+    status: impl Fn() -> Option<Overview> + Send + Sync + 'static,
     listening: impl FnOnce(net::SocketAddr),
 ) -> Result<(), kvkeep_net::Error> {
     let endpoint = Endpoint::new(&Security::default(), Role::Operator)?;
     let listener = endpoint.bind(address)?;
-    let (sockets, _server) = start(endpoint, Subject::Cluster(StatusSource::new(None, status)))?;
+    let (sockets, _server) = start(endpoint, Subject::Cluster(Source::new(status)))?;
     listening(listener.local_addr()?);
     loop {
         let (socket, _) = listener.accept()?;

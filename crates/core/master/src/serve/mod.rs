@@ -2,6 +2,7 @@
 
 pub(crate) mod announcer;
 pub(crate) mod briefing;
+pub(crate) mod groups;
 pub mod inbox;
 pub(crate) mod lookups;
 pub(crate) mod peers;

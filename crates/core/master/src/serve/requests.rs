@@ -171,6 +171,10 @@ impl Master {
     fn admin(&mut self, now: Time, connection: ConnectionId, request: RequestId, body: AdminRequest) {
         self.serve_group(now);
         let caller = Caller { connection, request };
+        let body = match self.among_groups(body) {
+            Ok(body) => body,
+            Err(why) => return self.out.answer(caller, AdminReply::Refused(why)),
+        };
         if let AdminRequest::Purge(tenant) | AdminRequest::PurgeOnce(tenant, _) = body
             && self.leaps_for_purge(now, caller, tenant)
         {

@@ -10,7 +10,11 @@ pub(crate) mod slow_disks;
 pub(crate) mod status_reads;
 pub(crate) mod succession;
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 use kvkeep_catalog::{Catalog, Namespace};
 use kvkeep_protocol::{
@@ -24,6 +28,7 @@ use crate::{
     primary::{keep_limits, room_by_copies},
     recovery::departures::departed,
     role::Role,
+    serve::groups::noted_groups,
 };
 
 /// Slices of occupancy over all namespaces, which keeps a status of 6,000 disks to a few milliseconds.
@@ -152,6 +157,7 @@ impl Master {
         }
         let (problems, mut key_spaces) = (self.problems(catalog), self.key_spaces.by_tenant());
         let keep_limits = keep_limits(catalog, self.config.max_records, &departed);
+        let whole_quotas = BTreeMap::from_iter(catalog.whole_quotas());
         ClusterStatus {
             cluster: group.cluster,
             epoch: catalog.epoch(),
@@ -175,6 +181,7 @@ impl Master {
                     used: catalog.counted_bytes(number),
                     uncompressed: tenant.uncompressed,
                     quota: tenant.quota,
+                    whole_quota: whole_quotas.get(&tenant.id).copied(),
                     pinned: catalog.pinned_by(number).bytes,
                     kept: catalog.pins().kept_bytes(tenant.id),
                     keep_limit: keep_limits[&tenant.id],
@@ -191,6 +198,7 @@ impl Master {
             recent_ms: self.reports.recent_time().as_millis() as u64,
             last_minute: self.last_minute(None),
             settled_seats: primary.map_or(0, |primary| primary.settled_seats(catalog)),
+            noted_groups: noted_groups(catalog),
             saturated: Vec::new(),
             short_of_copies: primary.map_or(0, |primary| primary.count_short_of_copies()),
             room_by_copies: room_by_copies(catalog, self.time.unix_s),

@@ -1,9 +1,9 @@
 //! An operator's requests, and what only the primary can add to a status.
 
-use kvkeep_catalog::{Catalog, Command, NamespaceNumber, TenantCommand};
+use kvkeep_catalog::{Catalog, Command, NamespaceNumber, TenantCommand, TermCommand};
 use kvkeep_protocol::{
     Address, ConnectionId, Epoch, Level, NamespaceId, TenantId,
-    admin::{AdminReply, AdminRequest, Choice, NamespaceStatus, Problem},
+    admin::{AdminReply, AdminRequest, Choice, NamespaceStatus, NotedGroup, Problem},
 };
 
 use crate::{
@@ -42,6 +42,13 @@ impl Primary {
             AdminRequest::SetQuota { tenant, bytes } => {
                 self.admin.apply(cx, caller, &Command::Tenant(TenantCommand::SetQuota { tenant, bytes }))
             }
+            AdminRequest::ShareQuota { tenant, share, whole } => {
+                cx.out.propose(&Command::Term(TermCommand::NoteQuota { tenant, bytes: whole }));
+                self.admin(cx, caller, AdminRequest::SetQuota { tenant, bytes: share })
+            }
+            AdminRequest::NoteGroup(NotedGroup { id, is_retired }) => {
+                self.admin.apply(cx, caller, &Command::Term(TermCommand::NoteGroup { id, is_retired }))
+            }
             AdminRequest::Purge(tenant) => self.admin.purge(cx, &mut self.namespaces, caller, tenant),
             AdminRequest::TakeTicket => self.admin.give_ticket(cx, &mut self.namespaces, caller),
             AdminRequest::PurgeOnce(tenant, ticket) => {
@@ -54,9 +61,7 @@ impl Primary {
                 cx.out.answer(caller, AdminReply::Refused(why));
             }
             #[cfg(feature = "next-release")]
-            AdminRequest::Note(note) => {
-                self.admin.apply(cx, caller, &Command::Term(kvkeep_catalog::TermCommand::Note(note)))
-            }
+            AdminRequest::Note(note) => self.admin.apply(cx, caller, &Command::Term(TermCommand::Note(note))),
             other => unreachable!("{other:?} is for the master, not the primary"),
         }
     }
