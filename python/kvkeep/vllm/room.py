@@ -6,7 +6,7 @@ sliding windows. So parked requests could fill the KV cache, and each wait for e
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from .groups import Group
@@ -26,6 +26,9 @@ class Room:
     def __len__(self) -> int:
         return len(self._parked)
 
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._parked)
+
     def fits(self, loaded_tokens: int, tokens: int) -> bool:
         """Whether a prompt of `tokens` may be parked until it can resume after `loaded_tokens`."""
         needed = sum(self._parked.values()) + self._most_blocks(loaded_tokens, tokens)
@@ -40,7 +43,7 @@ class Room:
         self._parked.pop(request_id, None)
 
     def end_step(self, scheduled: Iterable[str]) -> None:
-        for request_id in self._parked.keys() & scheduled:
+        for request_id in self._parked.keys() & scheduled if self._parked else ():
             self.leave(request_id)
         self._has_refused = False
 
