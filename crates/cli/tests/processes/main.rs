@@ -17,6 +17,7 @@ mod failover;
 mod false_marks;
 mod fences;
 mod founding;
+mod groups;
 mod held_up;
 mod hot;
 mod lenders;

@@ -325,3 +325,32 @@ fn up_deals_its_processes_out_to_racks_and_remembers_them() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn up_runs_several_groups_with_one_page_and_grows_by_one() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let up = Up::start(dir.path(), &[&SMALL[..], &["--groups", "2", "--masters", "1"]].concat())?;
+    let file = up.description["cluster_file"].as_str().unwrap().to_owned();
+    let run = |arguments: &[&str]| kvkeep([arguments, &["--masters", &file, "--timeout", "60s"]].concat());
+    assert_eq!(Vec::from_iter(up.processes().iter().map(|it| &it["group"])), [0, 0, 0, 1, 1, 1]);
+    let page = up.description["page"].as_str().unwrap().trim_start_matches("http://").trim_end_matches('/');
+    let (_, answer) = crate::common::get(&page.into(), "/status.json");
+    let shown: Value = serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1)?;
+    assert_eq!(shown["status"]["groups"].as_array().unwrap().len(), 2);
+    run(&["put", "--group", "1", "key", &file]).succeeds();
+    run(&["quota", TENANT, "9MB"]).succeeds();
+    let lines = fs::read_to_string(&file)?;
+    up.end(Signal::TERM)?;
+
+    kvkeep(["up", "--dir", dir.path().to_str().unwrap(), "--groups", "1"]).fails(1, "can only grow");
+    let up = Up::start(dir.path(), &["--groups", "3"])?;
+    assert_eq!(run(&["get", "--group", "1", "key"]).succeeds(), lines);
+    let third = run(&["status", "--json", "--group", "2"]).json();
+    assert_eq!((&third["tenants"][0]["quota"], up.processes().len()), (&9_000_000.into(), 9));
+    run(&["groups", "retire", "1"]).succeeds();
+    up.end(Signal::TERM)?;
+
+    let up = Up::start(dir.path(), &[])?;
+    assert_eq!(Vec::from_iter(up.processes().iter().map(|it| &it["group"])), [0, 0, 0, 2, 2, 2]);
+    up.end(Signal::TERM).map(drop)
+}
