@@ -5,13 +5,15 @@ from __future__ import annotations
 import asyncio
 import time
 from collections.abc import Iterable, Sequence
-from typing import Self
+from typing import Self, cast
 from weakref import WeakSet
 
+from kvkeep._choice import Choice, to_choice
 from kvkeep._client import Client
 from kvkeep._errors import BufferSizeError, ClosedError
+from kvkeep._load import Load
 from kvkeep._queue import Completion, Queue, new_id
-from kvkeep._types import Buffer, Key, Request, Result, Status, hits, leading_hits, noted, statuses
+from kvkeep._types import Buffer, Key, Origin, Request, Result, Status, hits, leading_hits, noted, statuses
 
 
 class _LoopCalls:
@@ -53,8 +55,38 @@ class AsyncClient:
         self._calls: _LoopCalls | None = None
         self._queues: WeakSet[Queue] = WeakSet()
         self._closed = False
+        #: The client whose queues this one uses, if it was made for a group.
+        self._root: AsyncClient | None = None
+        self._keeps_in = client.group
+
+    @property
+    def group(self) -> int:
+        return self._client.group
+
+    @property
+    def groups(self) -> list[int]:
+        return self._client.groups
+
+    def in_group(self, group: int) -> AsyncClient:
+        number = self._client.in_group(group).group
+        return self._target(number, number)
+
+    def _target(self, source: int, target: int) -> AsyncClient:
+        handle = AsyncClient(self._client._target(source, target))
+        handle._root, handle._keeps_in = self._root or self, source
+        return handle
+
+    async def choose(self, keys: Sequence[Key], *, timeout: float | None = None) -> Choice[AsyncClient]:
+        request = Request("choose", keys, (), timeout)
+        return to_choice((await self._complete(request))._chosen if len(self.groups) > 1 else None, self._target)
 
     async def _run(self, request: Request) -> list[Result]:
+        return noted((await self._complete(request)).results)
+
+    async def _complete(self, request: Request) -> Completion:
+        if self._root:
+            stays = request.keep is not None or request.pin
+            return await self._root._complete(request._replace(group=self._keeps_in if stays else self.group))
         if self._closed:
             raise ClosedError("the client is closed")
         loop = asyncio.get_running_loop()
@@ -64,7 +96,7 @@ class AsyncClient:
         completion = await self._calls.run(request)
         if completion.error:
             raise completion.error
-        return noted(completion.results)
+        return completion
 
     async def put(
         self,
@@ -164,6 +196,20 @@ class AsyncClient:
             await self._run(Request("load_prefix", keys, buffers, timeout, recompute_rate=recompute_rate))
         )
 
+    async def open_load(
+        self, keys: Sequence[Key], *, timeout: float | None = None, recompute_rate: float | None = None, size: int = 0
+    ) -> Load:
+        request = Request("open_load", keys, (), timeout, recompute_rate=recompute_rate, size=size)
+        opened = await self._complete(request)
+        noted(opened.results)
+        return cast(Load, opened.load)
+
+    async def read(self, load: Load, first: int, buffers: Iterable[Buffer]) -> list[Origin]:
+        """As `Load.read`."""
+        read = await self._complete(load._request(first, buffers))
+        noted(read.results)
+        return list(filter(None, read.origins))
+
     async def match_prefix(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
         return leading_hits(await self._run(Request("match_prefix", keys, (), timeout)))
 
@@ -181,6 +227,8 @@ class AsyncClient:
 
     def close(self) -> None:
         """Cancels the calls under way. The `Client` stays open."""
+        if self._root:
+            return self._root.close()
         self._closed = True
         for queue in self._queues:
             queue.close()

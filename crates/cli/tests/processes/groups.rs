@@ -60,7 +60,7 @@ impl Cache {
 
     /// It knows only this group.
     fn client(&self, group: usize) -> Result<Client> {
-        Ok(Client::new(Config::from_list(self.list().line(group), TENANT))?)
+        Ok(Client::new(Config::from_list(self.list().line(group).into(), TENANT))?)
     }
 
     fn put(&self, group: usize, count: usize) -> Result<Objects> {
@@ -115,6 +115,13 @@ fn every_command_covers_all_groups_or_asks_which() -> Result<()> {
     let master = cache.groups[1].masters[0].address.to_string();
     assert!(cache.run(&["handover", "--to", &master]).succeeds().starts_with(&master));
     assert_eq!(metric(&cache.groups[1].masters[0].address, "kvkeep_cluster_groups"), 2);
+
+    let key = &second.keys()[0];
+    cache.run(&["get", key]).fails(3, "this uses the first");
+    cache.run(&["get", key, "/dev/null", "--group", "1"]).succeeds();
+    cache.run(&["remove", key]).succeeds();
+    cache.run(&["get", key, "--group", "1"]).fails(3, "not cached");
+    second.numbered([0]).put(&cache.client(1)?)?;
 
     let disk = &status["namespaces"][5];
     assert!(cache.run(&["drain", disk["address"].as_str().unwrap()]).succeeds().contains("is empty"));
@@ -173,11 +180,13 @@ fn a_purge_reaches_every_group_or_none() -> Result<()> {
 fn a_quota_stays_whole_as_groups_are_added_retired_and_replaced() -> Result<()> {
     const QUOTA: u64 = 60_000_000;
     let mut cache = Cache::new(1)?;
-    let load = Load::through(cache.client(0)?)?;
+    let worker = Client::new(Config::from_list(cache.file.to_str().unwrap().parse()?, TENANT))?;
+    let load = Load::through(worker.clone())?;
     let is_divided = |cache: &Cache, parts: &[u64]| {
         let shares = Vec::from_iter(cache.shares().into_iter().map(Option::unwrap));
         let due = parts.iter().map(|part| QUOTA * part / parts.iter().sum::<u64>());
         assert!(shares.iter().zip(due).all(|(share, due)| share.abs_diff(due) < due / 10), "{shares:?}");
+        eventually("the running worker to follow", || Ok(worker.groups().len() == parts.len())).unwrap();
         assert_eq!((shares.len(), shares.iter().sum::<u64>()), (parts.len(), QUOTA));
         assert_eq!(cache.run(&["quota", TENANT, "--json"]).json()["quota"], QUOTA);
     };
@@ -252,6 +261,9 @@ fn a_file_that_is_reordered_cut_short_or_damaged_moves_no_node() -> Result<()> {
     let (objects, list) = (cache.put(1, 6)?, cache.list());
     let (text, [first, second]) = (list.to_text(), [0, 1].map(|group| list.line(group).to_string()));
     let failures = |node: &Process| metric(&node.address, "kvkeep_net_cluster_file_reload_failures_total");
+    // It has then read the finished line.
+    cache.groups[1].nodes[0].restart()?;
+    cache.groups[1].wait_ready()?;
     let cases = [
         (format!("{second}\n{first}\n"), "must keep their order"),
         (format!("{first}\n"), "the line of group 1 is gone"),
@@ -263,7 +275,7 @@ fn a_file_that_is_reordered_cut_short_or_damaged_moves_no_node() -> Result<()> {
         let (before, staged) = (failures(node), cache.file.with_extension("new"));
         fs::write(&staged, bad).and_then(|()| fs::rename(&staged, &cache.file))?;
         eventually(why, || Ok(fs::read_to_string(&node.log)?.contains(why) && failures(node) > before))?;
-        assert_eq!(objects.hits(&Client::new(Config::from_list(list.line(1), TENANT))?)?, objects);
+        assert_eq!(objects.hits(&Client::new(Config::from_list(list.line(1).into(), TENANT))?)?, objects);
     }
     // A node that is given the wrong number keeps its disk.
     fs::write(&cache.file, text)?;

@@ -198,7 +198,8 @@ fn a_damaged_file_changes_nothing_and_is_reported() -> Result<()> {
     let filed = Filed::start()?;
     let (objects, line) = (filed.rig.put("key", 5, &[KB])?, filed.line().to_string());
     let two_groups = format!("{line}\n{line}\n");
-    let cases = [(&line[..20], "line 1 is not"), ("", "missing or empty"), (&two_groups, "2 groups")];
+    let cases =
+        [(&line[..20], "line 1 is not"), ("", "missing or empty"), (&two_groups, "groups 0 and 1 are the same")];
     for (text, said) in cases {
         fs::write(&filed.file, text)?;
         eventually("the report", || Ok(filed.rig.nodes[0].log_tail(3).contains(said)))?;
@@ -206,7 +207,7 @@ fn a_damaged_file_changes_nothing_and_is_reported() -> Result<()> {
         assert!(Client::new(filed.config()).is_err_and(|error| error.to_string().contains(said)));
         kvkeep(["status", "--masters", filed.file.to_str().unwrap()]).fails(1, said);
     }
-    filed.init(&[]).fails(1, "2 groups");
+    filed.init(&[]).fails(1, "groups 0 and 1 are the same");
     assert_eq!(fs::read_to_string(&filed.file)?, two_groups);
     fs::write(&filed.file, format!("\u{feff}# Ours.\r\n\r\n{line}\r\n"))?;
     assert_eq!(objects.hits(&Client::new(filed.config())?)?, objects);
