@@ -9,3 +9,49 @@ With eight groups, do 6,000 clients stay 99% on time through a frozen primary, a
 
 One machine can't say, since it carries neither 6,000 clients nor their 300,000 connections. The smallest cluster that can is one group of the eight: three masters of 8 cores, 50 nodes of 4, and 25 machines of 6 for the clients.
 That group hears of every prompt, and carries an eighth of the loads, the saves and the 60 million objects.
+
+## The rig
+
+`benchmarks/full_scale.py --traffic slice --nodes 50 --racks 10 --clients 6000 --records 7500000` ran the wide build of e585c4fd, which has no extra copies and no groups. Bodies are 512 bytes, and disks and logs were in memory.
+The group was offered 37,500 gets and 10,000 puts a second. The probes' stand-in was 9,375 lookups a second of 32 keys each. A load touched five nodes.
+The machines are virtual, and joined by tunnels in user space with a round trip of 2 ms. Their processors differ by up to a factor of two, and their hosts took up to 62% of a machine in a step. It cost 48 core-hours.
+
+## Measured
+
+Twelve steps of 15 s ran in one go. Each figure is the percent of gets that came within 100 ms. No byte was wrong, and all 9,333,044 acknowledged keys were read back.
+
+| Through | On time | Of the rest, unavailable | Target |
+|---|---|---|---|
+| No fault | 99.8, **99.1**, **64.8** | 0, 0, 7.9 | 99.5, or the rig is too small |
+| A frozen primary | **97.8**, 99.7, 99.6 | 0.5, 0.0, 0.3 | 99 |
+| A killed primary, and half of the nodes restarting at once | **96.3**, 97.8, **95.0** | 1.0, 1.4, 1.6 | 97 |
+| The same, with the restarts spread over 5 s | **95.8**, 97.2, **96.4** | 2.9, 1.8, 1.5 | 97 |
+
+**Neither collapse came back.** Each fault's cost ended within a few seconds, with 45,000 dials a second under way. But only the first quiet step passes the rig's own bar, so the misses of a point or two can't be told from the rig's noise.
+
+- **The keys that were unavailable are kvkeep's.** A node is away for 212 ms at the median, and a load that needs it waits only 50 ms. A second copy would cover those.
+- **A promotion kept the disks in quarantine for 53 to 80 ms** in the first freeze, and 7% of that second's lookups were unavailable.
+- **The last quiet step is a slow primary.** Its host took 51 to 67% of its CPU for nine seconds. It said that both standbys lagged, though they were nearly idle, and it kept its role. In one second no get was on time.
+
+## Where the time goes
+
+| | Half | 90% | The last | The limit |
+|---|---|---|---|---|
+| From a node's kill until its index is read, in ms, over 150 restarts | 75 | 122 | 331 | |
+| Until its disk is open again | 212 | 298 | 883 | About 85, which is the median start and five round trips |
+
+The slowest tenth of the restarts were on machines that lost 11% of their CPU at the median, where the others lost 2%.
+
+| In the first quiet step | Median, ms | Slowest 1% | The limit |
+|---|---|---|---|
+| A lookup | 7.2 | 43 | 2 to 4: a round trip, and one more among the masters |
+| A load of 32 blocks | 14 | 69 | 4 to 6: a lookup and a read |
+| A save of 32 blocks | 31 | 120 | 8: reserve, write, commit and the log's round |
+
+| Percent of the time in that step: half of the machines, 90%, and the last | kvkeep's own code | Kernel and tunnel | On disk | Taken by the host | Waiting for requests |
+|---|---|---|---|---|---|
+| Masters | 6, 8, 8 | 25, 25, 25 | 0 | 5, 10, 10 | 61, 68, 68 |
+| Nodes | 2, 2, 3 | 6, 9, 11 | 0 | 3, 17, 28 | 91, 96, 96 |
+| Clients | 3, 4, 5 | 11, 14, 15 | 0 | 4, 30, 34 | 83, 88, 88 |
+
+So the machines mostly wait, and sending costs three to four times what computing does. Each master handles about 100,000 packets a second, and eight of every nine lookups are the probes' stand-in.
