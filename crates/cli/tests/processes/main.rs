@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod bench_io;
+mod c_callers;
 mod callers;
 mod chaos;
 mod clocks;
@@ -17,6 +18,7 @@ mod failover;
 mod false_marks;
 mod fences;
 mod founding;
+mod groups;
 mod held_up;
 mod hot;
 mod lenders;
