@@ -89,6 +89,7 @@ SYSTEMS: dict[str, tuple[list[str], list[str]]] = {
     "older": ([], []),
     # Its failover takes 10 s, so it has no capacity through one.
     "mooncake": (["--fault"], PEER),
+    "mooncake-older-tcp": (["--fault"], [*PEER, "--peer=--transport=tcp"]),
     "mooncake-pool": (["--fault"], [*PEER, "--peer=pool"]),
     "mooncake-pieces": (["--fault"], [*PEER, "--peer=--piece-seconds=0.3"]),
     "mooncake-hints": (["--fault"], [*PEER, "--peer=--prefix-hints"]),

@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
 """Mooncake Store, on the machines that a kvkeep benchmark has made. As a program, it serves `bench replay --peer`.
 
-It gets the settings under which it did best: TCP in the clear with pooled connections, and one client for each worker
+It gets the settings under which it did best: its `hp_tcp` transport, in the clear, and one client for each worker
 machine, so that the machine's workers share its hot cache. That cache holds only objects of the memory tier, so the
 replay gives Mooncake memory where kvkeep has disks. Its `MC_` and `MOONCAKE_` variables override these settings.
+
+`PEER_TRANSPORT=tcp`, or `--transport tcp`, selects its older transport. `PEER_CONNECTIONS` sets the connections to each
+node, and `PEER_WORKERS` the threads of `hp_tcp` in each process.
 
 As `peer.py pool`, each worker machine lends that cache's memory to the pool instead, and so serves the others.
 
@@ -51,14 +54,12 @@ CALLS_AT_ONCE = 8
 #: A load is on time within this many seconds, plus its bytes at the recompute rate.
 ALLOWANCE = 0.1
 SETTINGS = {
-    "MC_FORCE_TCP": "1",
-    "MC_TCP_ENABLE_CONNECTION_POOL": "1",
-    "MC_TCP_SLICE_SIZE": str(4 << 20),
     "MC_STORE_RPC_CLIENT_IO_THREADS": "1",
     "MOONCAKE_OFFLOAD_HEARTBEAT_INTERVAL_SECONDS": "1",
     # With larger buckets, objects are evicted before they reach the disk.
     "MOONCAKE_OFFLOAD_BUCKET_KEYS_LIMIT": "1",
 }
+OLDER_TCP = {"MC_FORCE_TCP": "1", "MC_TCP_ENABLE_CONNECTION_POOL": "1", "MC_TCP_SLICE_SIZE": str(4 << 20)}
 
 
 class Machine(TypedDict):
@@ -108,9 +109,23 @@ def spawn(
     return process.pid or 0, pipe
 
 
+def settings(ip: str) -> dict[str, str]:
+    """The environment of a Mooncake process at this address."""
+    connections, workers = int(os.environ.get("PEER_CONNECTIONS", 4)), int(os.environ.get("PEER_WORKERS", 16))
+    if os.environ.get("PEER_TRANSPORT") == "tcp":
+        return SETTINGS | OLDER_TCP | {"MC_TCP_LANES_PER_PEER": str(connections)}
+    hp_tcp = {"enable": True, "bind_address": ip, "advertise_address": ip}
+    hp_tcp |= {"worker_count": workers, "connections_per_peer": connections}
+    # Past these it fails a transfer, where the older transport would queue it.
+    hp_tcp |= {"max_outstanding_tasks": 1 << 16, "max_outstanding_bytes": 1 << 36}
+    transports = {name: {"enable": False} for name in ("tcp", "rdma", "shm")} | {"hp_tcp": hp_tcp}
+    configuration = {"rpc_server_hostname": ip, "transports": transports}
+    return SETTINGS | {"MC_USE_TENT": "1", "MC_TENT_CONF": json.dumps(configuration)}
+
+
 def connect(machine: Machine, port: int, master: str, memory: int = 0, disk: str = "") -> Any:
     """A Mooncake client, which is also a storage node if it has memory to lend."""
-    os.environ.update(SETTINGS | dict(os.environ))
+    os.environ.update(settings(machine["ip"]) | dict(os.environ))
     store = importlib.import_module("mooncake.store").MooncakeDistributedStore()
     address = f"{machine['ip']}:{port}"
     offload = {"enable_ssd_offload": bool(disk), "ssd_offload_path": disk}
@@ -245,8 +260,6 @@ class Worker:
 
 
 def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, setup: dict[str, Any]) -> None:
-    # On a shaped link, its default of four connections to each node makes two or three times as many bytes late.
-    os.environ.setdefault("MC_TCP_LANES_PER_PEER", "1")
     os.environ.setdefault("MC_STORE_LOCAL_HOT_ADMISSION_THRESHOLD", "1")
     lent = int((setup["local_cache_size"] or 0) / HIGH_WATERMARK) if setup["pool"] else 0
     if setup["local_cache_size"] and not lent:
@@ -300,7 +313,12 @@ def main() -> None:
     parser.add_argument("--piece-seconds", type=float, default=math.inf, help="the recompute time of each get")
     parser.add_argument("--prefix-hints", action="store_true", help="have it evict a prefix's tail before its head")
     parser.add_argument("--master-flag", action="append", default=[], help="added to mooncake_master's command line")
+    parser.add_argument("--transport", choices=["hp_tcp", "tcp"], default=os.environ.get("PEER_TRANSPORT", "hp_tcp"))
     setup = vars(parser.parse_args()) | json.loads(sys.stdin.readline())
+    os.environ["PEER_TRANSPORT"] = setup["transport"]
+    # On a shaped link, four connections to each node make two or three times as many bytes late.
+    os.environ.setdefault("PEER_CONNECTIONS", "1")
+    os.environ.setdefault("PEER_WORKERS", "2")
     with ExitStack() as stack:
         if setup.get("masters"):
             master, folder = setup["masters"][0], Path(stack.enter_context(tempfile.TemporaryDirectory()))

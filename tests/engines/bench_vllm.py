@@ -161,12 +161,14 @@ def chat_servers(args, folder, system, stack):
             Vllm(folder / f"{n}.log", options[n], *flags, model=args.model, threads=args.threads)
             for n in range(args.servers)
         ]
+    # The engine's environment has a release of Mooncake from before `hp_tcp`.
+    os.environ["PEER_TRANSPORT"] = "tcp"
     with apart():
         master = peer.Servers(stack, cluster["machines"], Path(cluster["dir"]), 1 << 30).address
     settings = {"metadata_server": "P2PHANDSHAKE", "master_server_address": master, "protocol": "tcp"}
     settings |= {"mode": "standalone-store", "global_segment_size": 0, "local_buffer_size": "64MB"}
     (folder / "mooncake.json").write_text(json.dumps(settings))
-    env = peer.SETTINGS | {"MOONCAKE_CONFIG_PATH": str(folder / "mooncake.json")}
+    env = peer.SETTINGS | peer.OLDER_TCP | {"MOONCAKE_CONFIG_PATH": str(folder / "mooncake.json")}
     # On a shaped link it does best with one connection to each node.
     env["MC_TCP_LANES_PER_PEER"] = "1"
     env["VLLM_HOST_IP"] = cluster["machines"]["workers"][0]["ip"]

@@ -109,6 +109,9 @@ enum Bench {
     Cluster(kvkeep_bench_io::cluster::Args),
     /// Put three masters through the load and faults of a whole fleet
     Fleet(kvkeep_fleet::Args),
+    /// A load's passes in a bare loop, for benchmarks/one_client.py
+    #[command(hide = true)]
+    Floor(kvkeep_bench_io::floor::Args),
     /// Time puts and gets of large objects, beside what raw TCP and the raw disk allow
     Io(kvkeep_bench_io::Args),
     /// Replay traffic through the allocator and eviction policy, and print hit rate against capacity
@@ -163,6 +166,7 @@ fn run(command: Command) -> anyhow::Result<()> {
             Bench::Stress(args) => kvkeep_bench_io::stress::run(*args),
             Bench::Tcp(args) => kvkeep_bench_io::tcp::run(args),
             Bench::Fleet(args) => kvkeep_fleet::run(args),
+            Bench::Floor(args) => kvkeep_bench_io::floor::run(args),
             Bench::Io(args) => kvkeep_bench_io::run(args),
             Bench::Policy(args) => kvkeep_policy_bench::run(args),
             Bench::Replay(args) => kvkeep_replay::run(*args),

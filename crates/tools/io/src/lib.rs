@@ -1,6 +1,7 @@
 //! `kvkeep bench io`: how fast bodies move, beside what the machine's TCP and disk allow in the same run.
 
 pub mod cluster;
+pub mod floor;
 mod limits;
 mod report;
 pub mod stress;
