@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep::{Answer, Error, Mailbox, Origin, Ticket};
+use kvkeep::{Answer, Chosen, Error, Mailbox, Origin, Ticket};
 use pyo3::{
     exceptions::{PyBaseException, PyException},
     prelude::*,
@@ -22,12 +22,12 @@ use pyo3::{
 
 use crate::{
     buffers::Held,
-    client::Client,
+    client::{Client, Prefix},
     errors::raised,
-    request::{RawAnswer, Request, raw},
+    request::{RawAnswer, RawChoice, Request, raw, raw_choice},
 };
 
-type Ending = (PyResult<Vec<Answer>>, Vec<Origin>);
+type Ending = (PyResult<Vec<Answer>>, Vec<Origin>, Option<Chosen>);
 
 #[pyclass(frozen, module = "kvkeep._native")]
 pub struct Call {
@@ -35,6 +35,8 @@ pub struct Call {
     id: u64,
     ticket: Ticket,
     ending: Arc<OnceLock<Ending>>,
+    /// Set before `ending`, if the call finds one.
+    prefix: Arc<OnceLock<kvkeep::Prefix>>,
     held: Mutex<Option<Held>>,
     /// Why its hits could not be handed over.
     failure: OnceLock<PyErr>,
@@ -43,7 +45,7 @@ pub struct Call {
 impl Call {
     /// Waits for the call's end, and hands its hits over. After that nothing touches its buffers.
     fn settle(&self, py: Python<'_>) -> PyResult<()> {
-        let (answers, _) = self.ending.get().unwrap_or_else(|| py.detach(|| self.ending.wait()));
+        let (answers, ..) = self.ending.get().unwrap_or_else(|| py.detach(|| self.ending.wait()));
         let mut held = self.held.lock_py_attached(py).unwrap();
         if let (Some(held), Ok(answers)) = (&*held, answers) {
             match held.hand_over(py, answers) {
@@ -61,9 +63,18 @@ impl Call {
 
 #[pymethods]
 impl Call {
+    #[getter]
+    fn prefix(&self) -> Option<Prefix> {
+        self.prefix.get().cloned().map(Prefix)
+    }
+
+    fn chosen(&self) -> RawChoice {
+        raw_choice(self.ending.wait().2)
+    }
+
     /// The answers and the error of a call that [`Queue::take`] gave.
     fn outcome<'py>(&self, py: Python<'py>) -> PyResult<(Vec<RawAnswer<'py>>, Option<Py<PyBaseException>>)> {
-        let (answers, origins) = self.ending.wait();
+        let (answers, origins, _) = self.ending.wait();
         match (answers, self.failure.get()) {
             (Err(error), _) | (_, Some(error)) => Ok((Vec::new(), Some(error.clone_ref(py).into_value(py)))),
             (Ok(answers), None) => Ok((raw(py, answers, origins)?, None)),
@@ -119,14 +130,19 @@ impl Queue {
         let (client, operation) = (&self.client, unsafe { request.prepare(&self.client, &mut held) }?);
         let ending = Arc::new(OnceLock::new());
         let (slot, ended) = (ending.clone(), self.ended.clone());
+        let prefix = Arc::new(OnceLock::new());
+        let found = operation.kind().finds_prefix().then(|| prefix.clone());
         let on_done = move |completion: kvkeep::Completion| {
-            drop(slot.set((completion.answers.map_err(raised), completion.origins)));
+            if let Some(found) = found.filter(|_| completion.answers.is_ok()) {
+                drop(found.set(completion.prefix));
+            }
+            drop(slot.set((completion.answers.map_err(raised), completion.origins, completion.chosen)));
             ended.push(id);
         };
         // Locked first, so that another thread's poll can't look for the entry before it is there.
         let mut calls = self.calls(py)?;
         let ticket = client.submit(operation, on_done).map_err(raised)?;
-        let call = Py::new(py, Call { id, ticket, ending, held: Mutex::default(), failure: OnceLock::new() })
+        let call = Py::new(py, Call { id, ticket, ending, prefix, held: Mutex::default(), failure: OnceLock::new() })
             .inspect_err(|_| client.cancel(ticket))?;
         *call.get().held.lock().unwrap() = Some(held);
         calls.insert(id, call);

@@ -5,6 +5,8 @@
 /// A check that some promise rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Guard {
+    /// Broken: a streaming load goes by its first lookup, however long it has been held and whatever its client has removed.
+    HeldStreams,
     /// Broken: a namespace opens with an empty free map.
     RebuildFromRecords,
     /// Broken: lookups and reads are served in quarantine.
@@ -137,6 +139,10 @@ pub enum Guard {
     PolicyHearsPinsFirst,
     /// Broken: a save with `keep` asks only for the blocks that it has buffers for.
     KeepCoversChain,
+    /// Broken: a remove goes only to the first group.
+    RemoveEverywhere,
+    /// Broken: at its deadline, a remove gives what the groups that have answered said.
+    RemoveAwaitsAll,
     /// Broken: a jump of the cluster's time counts toward the ends of keeps.
     KeepsOutwaitJumps,
     /// A put that replaces a hidden object takes over its pin.
