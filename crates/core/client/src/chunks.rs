@@ -39,8 +39,12 @@ impl Encoding {
 
     /// For [`Shape::least_footprint`](kvkeep_protocol::Shape::least_footprint).
     pub fn stored_bytes(&self) -> u64 {
-        let trailer = if self.secret.is_some() { TRAILER_BYTES } else { 0 };
-        self.plans.iter().map(|plan| (plan.encoded_len() + trailer) as u64).sum()
+        (0..self.plans.len() as u32).map(|index| self.stored_length(index) as u64).sum()
+    }
+
+    /// Of one chunk, in a compressed run.
+    pub fn stored_length(&self, index: u32) -> usize {
+        self.plans[index as usize].encoded_len() + if self.secret.is_some() { TRAILER_BYTES } else { 0 }
     }
 
     /// Puts one of the block's chunks, given as slices, at the start of `out` as it will be stored, and gives its length there.

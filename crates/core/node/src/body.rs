@@ -8,16 +8,19 @@
 //! A copy is compressed exactly if its footprint is less than an uncompressed one's. The digests are those of a run's blocks,
 //! and then their checksum. A run of one has neither.
 
+mod writer;
+
 use std::{io, ops::Range, sync::OnceLock};
 
 use kvkeep_protocol::{
     Blocks, Few, Identity, KeyDigest, MAX_RUN_BLOCKS, Shape,
-    data::{ChunkHeader, Refusal},
+    data::Refusal,
     limits::{BLOCK_BYTES, CHUNK_BYTES, MAX_OBJECT_BYTES},
     probe::{self, Guard},
 };
 
-use crate::{Access, Disk, Pin, WriteId};
+pub use self::writer::{Part, Writer};
+use crate::{Access, Disk, Pin};
 
 const BLOCK: usize = BLOCK_BYTES as usize;
 const MOST_CHUNKS: usize = MAX_OBJECT_BYTES as usize / CHUNK_BYTES + MAX_RUN_BLOCKS;
@@ -77,24 +80,24 @@ impl Layout {
         }
     }
 
-    /// Where the next chunk lies, if there is one and it can have this length.
-    fn place(&self, before: &[Chunk], length: usize) -> Option<Range<usize>> {
-        let (at, whole) = (end_of(before), self.shape.chunk(before.len() as u32).bytes.len());
+    /// Where a chunk lies that begins `at`, if there is such a chunk and it can have this length.
+    fn place(&self, index: usize, at: usize, length: usize) -> Option<Range<usize>> {
+        let whole = self.shape.chunk(index as u32).bytes.len();
         let shortest = if self.is_compressed { 1 } else { whole };
         let fits = (shortest..=whole).contains(&length) && at + length <= self.table_at();
-        (fits && before.len() < self.chunks()).then_some(at..at + length)
+        (fits && index < self.chunks()).then_some(at..at + length)
     }
 
-    fn write_table(&self, table: &Table, out: &mut [u8]) {
+    fn write_table(&self, run: &Blocks, chunks: &[Chunk], out: &mut [u8]) {
         let (rows, digests) = out[..self.table_bytes()].split_at_mut(self.row_bytes() * self.chunks());
-        for (row, chunk) in rows.chunks_exact_mut(self.row_bytes()).zip(&table.chunks) {
+        for (row, chunk) in rows.chunks_exact_mut(self.row_bytes()).zip(chunks) {
             let (checksum, length) = row.split_at_mut(8);
             checksum.copy_from_slice(&chunk.checksum.to_le_bytes());
             length.copy_from_slice(&(chunk.bytes.len() as u32).to_le_bytes()[..length.len()]);
         }
         if let Some((digests, checksum)) = digests.split_last_chunk_mut() {
-            digests.as_chunks_mut().0.iter_mut().zip(&table.run.keys).for_each(|(digest, key)| *digest = key.0);
-            *checksum = table.run.identity(0).checksum(DIGESTS_CHUNK, digests).to_le_bytes();
+            digests.as_chunks_mut().0.iter_mut().zip(&run.keys).for_each(|(digest, key)| *digest = key.0);
+            *checksum = run.identity(0).checksum(DIGESTS_CHUNK, digests).to_le_bytes();
         }
     }
 
@@ -105,7 +108,8 @@ impl Layout {
         for (row, index) in rows.chunks_exact(self.row_bytes()).zip(0..) {
             let (checksum, length) = row.split_first_chunk()?;
             let length = length.first_chunk().map(|length| u32::from_le_bytes(*length) as usize);
-            let bytes = self.place(&table.chunks, length.unwrap_or(self.shape.chunk(index).bytes.len()))?;
+            let length = length.unwrap_or(self.shape.chunk(index).bytes.len());
+            let bytes = self.place(index as usize, end_of(&table.chunks), length)?;
             table.chunks.push(Chunk { bytes, checksum: u64::from_le_bytes(*checksum) });
         }
         if let Some((digests, checksum)) = digests.split_last_chunk() {
@@ -122,73 +126,6 @@ fn end_of(chunks: &[Chunk]) -> usize {
 
 fn block_start(position: usize) -> usize {
     position - position % BLOCK
-}
-
-/// Turns a run's chunks, in order, into writes of whole disk blocks.
-#[derive(Debug)]
-pub struct Writer {
-    pub(crate) access: Access,
-    layout: Layout,
-    table: Table,
-    /// The bytes accepted since the last whole block, which go out with the next chunk.
-    partial_block: Vec<u8>,
-}
-
-impl Writer {
-    pub(crate) fn new(access: Access, run: Blocks) -> Self {
-        let layout = Layout::new(&access, run.shape());
-        Self { layout, access, table: Table { run, chunks: Vec::new() }, partial_block: Vec::new() }
-    }
-
-    pub fn id(&self) -> WriteId {
-        WriteId(self.access.serial)
-    }
-
-    pub fn access(&self) -> &Access {
-        &self.access
-    }
-
-    pub fn is_complete(&self) -> bool {
-        self.table.chunks.len() == self.layout.chunks()
-    }
-
-    /// How long a buffer must be for the next chunk, if that is well formed. It is at most [`BUFFER_BYTES`].
-    pub fn buffer_bytes(&self) -> usize {
-        let unwritten = self.layout.footprint - block_start(end_of(&self.table.chunks));
-        unwritten.min(self.layout.longest_chunk() + self.layout.table_bytes() + 2 * BLOCK)
-    }
-
-    /// The part of a buffer that the next chunk must be received into.
-    pub fn room(&self, header: &ChunkHeader) -> Range<usize> {
-        self.partial_block.len()..self.partial_block.len() + header.length as usize
-    }
-
-    /// Checks the chunk in its [`Self::room`], and gives the position and length to [`Pin::write`] from the start of
-    /// `buffer`, which has at least [`Self::buffer_bytes`].
-    pub fn accept(&mut self, header: &ChunkHeader, buffer: &mut [u8]) -> Result<(u64, usize), Refusal> {
-        let (room, layout, table) = (self.room(header), &self.layout, &mut self.table);
-        let bytes = layout.place(&table.chunks, room.len()).filter(|_| header.index as usize == table.chunks.len());
-        let bytes = bytes.ok_or(Refusal::Malformed)?;
-        let is_last = table.chunks.len() + 1 == layout.chunks();
-        let needs = layout.shape.compressed_footprint(bytes.end as u64) as usize;
-        if is_last && layout.is_compressed && needs != layout.footprint {
-            return Err(Refusal::Malformed);
-        } else if table.run.checksum(header.index, &buffer[room.clone()]) != header.checksum {
-            metrics::counter!("kvkeep_node_checksum_failures_total", "on" => "write").increment(1);
-            return Err(Refusal::Corrupt);
-        }
-        let at = block_start(bytes.start);
-        table.chunks.push(Chunk { bytes, checksum: header.checksum });
-        buffer[..room.start].copy_from_slice(&self.partial_block);
-        if !is_last {
-            buffer[block_start(room.end)..room.end].clone_into(&mut self.partial_block);
-            return Ok((at as u64, block_start(room.end)));
-        }
-        let buffer = &mut buffer[..layout.footprint - at];
-        buffer[room.end..].fill(0);
-        layout.write_table(table, &mut buffer[layout.table_at() - at..]);
-        Ok((at as u64, buffer.len()))
-    }
 }
 
 /// A chunk that has passed its checksum, and where it is in the buffer that it was read into.

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | Start | [`format()`] if the disk is new, then [`Node::open`] |
 //! | Session | [`Node::on_master`], [`Node::on_closed`], and [`Node::tick`] at least every heartbeat |
-//! | Write | [`Node::begin_write`]; for each chunk [`Writer::accept`], [`Node::pin`], [`Pin::write`], [`Node::unpin`]; [`Node::finish_write`] or [`Node::abort_write`] |
+//! | Write | [`Node::begin_write`]; [`Writer::part`]; for each chunk [`Part::accept`], [`Node::pin`], [`Pin::write`], [`Node::unpin`]; [`Writer::add`]; [`Node::finish_write`] or [`Node::abort_write`] |
 //! | Read | [`Node::begin_read`]; for each I/O [`Node::pin`], [`Reader::read_span`], [`Node::finish_read`]; for each chunk [`Reader::verify`], and [`Node::failed_checksum`] if that fails |
 //! | Sync | whenever [`Node::begin_flush`] gives one: [`Flush::run`], [`Node::finish_flush`] |
 //! | Retry | whenever [`Node::begin_trial_read`] gives one, beside any flush: [`TrialRead::run`], [`Node::finish_trial_read`] |
@@ -44,7 +44,7 @@ mod witness;
 
 pub use access::{Access, Pin, WriteId};
 pub use audit::{Audit, audit};
-pub use body::{BUFFER_BYTES, Reader, Unverified, Verified, Writer};
+pub use body::{BUFFER_BYTES, Part, Reader, Unverified, Verified, Writer};
 pub use cache::{Cache, ChunkKey};
 pub use disk::{Disk, MemoryDisk};
 pub use drive_queue::{Direction, DriveQueue, Issued};

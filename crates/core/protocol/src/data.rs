@@ -8,6 +8,8 @@
 //! write   client: Begin ─▶ node, at its turn: Credit ─▶ client: Chunk, in order on one lane ─▶ node, once durable: Ended
 //! ```
 //!
+//! A large write may go in [`Part`]s instead, each in order on a lane of its own.
+//!
 //! A transfer moves a range of one run's [`Blocks`], and a read may ask for only [some of their chunks](Begin::range).
 //! Either end may end a transfer early, and the other ignores whatever more it hears of it.
 //!
@@ -49,6 +51,18 @@ pub enum ToNode {
     /// Asks for a [`FromNode::Pong`] on the same lane. [`PING_PADDING`] follows the frame.
     Ping,
     Holders(HolderNews),
+    /// Sent only if the write's [credit](FromNode::Credit) allowed it.
+    Part(Part),
+}
+
+/// Says that the next chunks of a write on this lane are these. A write that has parts has each of its chunks in exactly one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct Part {
+    pub transfer: TransferId,
+    pub first: u32,
+    pub count: u32,
+    /// The sum of the lengths of the chunks before `first`, as they are stored.
+    pub at: u64,
 }
 
 /// A [`ToNode`] as a node reads it. A transfer that only a later release knows is refused, and the session goes on.
@@ -126,8 +140,8 @@ impl HolderNews {
 pub enum FromNode {
     /// Its bytes follow the frame.
     Chunk(ChunkHeader),
-    /// The client may now send this write's chunks.
-    Credit(TransferId),
+    /// The client may now send this write's chunks. The flag says that it may send them in [`Part`]s.
+    Credit(TransferId, #[wire(added)] bool),
     /// This large read has to wait, so its client may prefer another copy. Sent at once, if the node knows its own speed.
     Queued(TransferId, Backlog),
     /// A write is durable, or any transfer is refused.

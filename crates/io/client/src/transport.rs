@@ -3,6 +3,7 @@
 mod lent_disk;
 mod session;
 mod sessions;
+mod writes;
 
 use std::sync::Arc;
 

@@ -50,7 +50,12 @@ async fn receive(session: &Arc<Session>, lane: &mut LaneReceiver, number: u8) ->
         match message {
             ToNode::Begin(begin) => session.begin(&begin)?,
             ToNode::Chunk(header) if header.length as usize <= CHUNK_BYTES => {
-                receive_chunk(session, header, lane).await?
+                receive_chunk(session, header, lane, number).await?
+            }
+            ToNode::Part(part) => {
+                if let Some(writing) = session.take_writing(part.transfer, number, Some(part)) {
+                    session.put_back(part.transfer, number, writing);
+                }
             }
             ToNode::Width(width) => session.set_width(width),
             ToNode::Holders(news) if news.is_well_formed() => session.hear_of_holders(news),
@@ -66,19 +71,25 @@ async fn receive(session: &Arc<Session>, lane: &mut LaneReceiver, number: u8) ->
     }
 }
 
-async fn receive_chunk(session: &Arc<Session>, header: ChunkHeader, lane: &mut LaneReceiver) -> io::Result<()> {
+async fn receive_chunk(
+    session: &Arc<Session>,
+    header: ChunkHeader,
+    lane: &mut LaneReceiver,
+    number: u8,
+) -> io::Result<()> {
     let id = header.transfer;
-    let Some(mut writing) = session.take_writing(id) else {
+    let Some(mut writing) = session.take_writing(id, number, None) else {
         return lane.body(&mut Scratch::take()[..header.length as usize]).await;
     };
     let chunk = writing.receive(header, lane).await?;
     match session.holding_up_a_lane(writing.store(chunk)).await {
         Err(refusal) => session.end(id, Some(Err(refusal))),
-        Ok(()) if !writing.is_complete() => session.put_back(id, writing),
+        Ok(()) if writing.wants_more() => session.put_back(id, number, writing),
+        Ok(()) if !writing.is_complete() => {}
         Ok(()) => {
             let session = session.clone();
             tokio::spawn(async move {
-                let written = writing.wait_for_all_but(0).await;
+                let written = writing.written().await;
                 // The sync is shared with other writes, and takes no more for their being under way.
                 if written.is_ok() {
                     session.end_turn(id);

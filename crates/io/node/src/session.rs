@@ -17,7 +17,7 @@ use futures_util::future::poll_immediate;
 use kvkeep_node::Direction;
 use kvkeep_protocol::{
     Principal, TenantId, Time,
-    data::{Backlog, Begin, DataRequest, FromNode, HolderNews, Refusal, TransferId, Write, WriteReply},
+    data::{Backlog, Begin, DataRequest, FromNode, HolderNews, Part, Refusal, TransferId, Write, WriteReply},
     limits::{BULK_BYTES, CHUNK_BYTES, SILENT_AFTER},
 };
 use tokio::sync::Notify;
@@ -30,7 +30,7 @@ use crate::{
     shared::Shared,
     source::Source,
     turns::{Line, Turns},
-    write::Writing,
+    write::{Admitted, Writing},
 };
 
 /// A peer that leaves this many short messages unread loses its session.
@@ -128,8 +128,8 @@ enum Stage {
         unsent: u32,
     },
     WaitingWrite(Box<Write>),
-    /// Empty while a lane has it, and from its last chunk on.
-    Write(Option<Box<Writing>>),
+    /// Empty until it has been admitted. With each lane's unfinished part, unless that lane has it now.
+    Write(Option<Arc<Admitted>>, BTreeMap<u8, Box<Writing>>),
 }
 
 impl Session {
@@ -318,7 +318,7 @@ impl Session {
         let (drive, bytes) = (*drive, *read_bytes);
         let started = match stage {
             Stage::WaitingRead(_, chunks) => Stage::Read { due, unsent: chunks.len() as u32 },
-            _ => Stage::Write(None),
+            _ => Stage::Write(None, BTreeMap::new()),
         };
         match mem::replace(stage, started) {
             Stage::WaitingRead(source, chunks) => {
@@ -338,10 +338,13 @@ impl Session {
     }
 
     fn give_credit(self: &Arc<Self>, id: TransferId, write: &Write, span: u32) {
-        match Writing::begin(&self.shared, &self.peer, write, span) {
-            Ok(writing) => {
-                self.put_back(id, Box::new(writing));
-                self.say(self.state(), FromNode::Credit(id));
+        match Admitted::new(&self.shared, &self.peer, write, span) {
+            Ok(admitted) => {
+                let mut state = self.state();
+                if let Some(Transfer { stage: Stage::Write(place @ None, _), .. }) = state.transfers.get_mut(&id) {
+                    *place = Some(admitted.clone());
+                }
+                self.say(state, FromNode::Credit(id, true));
             }
             // Ending it here would start the next from inside this one, and a fence refuses a whole queue.
             Err(refusal) => {
@@ -372,7 +375,7 @@ impl Session {
         let Transfer { line: line @ (drive, direction), began, read_bytes, stage } = state.transfers.remove(&id)?;
         state.unread_bytes -= read_bytes;
         (state.last_busy, state.has_been_used) = (Instant::now(), true);
-        state.running -= usize::from(matches!(stage, Stage::Read { .. } | Stage::Write(_)));
+        state.running -= usize::from(matches!(stage, Stage::Read { .. } | Stage::Write(..)));
         let mut is_whole = false;
         if let Stage::Read { due, unsent } = stage {
             state.sending.get_mut(&drive).and_then(|reads| reads.remove(&(due, id)));
@@ -403,17 +406,22 @@ impl Session {
         true
     }
 
-    /// Lends a write to the lane that its next chunk is arriving on.
-    pub fn take_writing(&self, id: TransferId) -> Option<Box<Writing>> {
-        match &mut self.state().transfers.get_mut(&id)?.stage {
-            Stage::Write(writing) => writing.take(),
-            _ => None,
+    /// Gives a lane its part of a write: a new one, or the one that it has put back, or else all of the write.
+    /// `None` if there is no such write, or its part has been refused.
+    pub fn take_writing(self: &Arc<Self>, id: TransferId, lane: u8, new: Option<Part>) -> Option<Box<Writing>> {
+        let mut state = self.state();
+        let Stage::Write(Some(admitted), parts) = &mut state.transfers.get_mut(&id)?.stage else { return None };
+        if let Some(unfinished) = parts.remove(&lane).filter(|_| new.is_none()) {
+            return Some(unfinished);
         }
+        let admitted = admitted.clone();
+        drop(state);
+        admitted.begin_part(new).map(Box::new).inspect_err(|refusal| self.end(id, Some(Err(*refusal)))).ok()
     }
 
-    pub fn put_back(&self, id: TransferId, writing: Box<Writing>) {
-        if let Some(Transfer { stage: Stage::Write(place @ None), .. }) = self.state().transfers.get_mut(&id) {
-            *place = Some(writing);
+    pub fn put_back(&self, id: TransferId, lane: u8, writing: Box<Writing>) {
+        if let Some(Transfer { stage: Stage::Write(_, parts), .. }) = self.state().transfers.get_mut(&id) {
+            parts.insert(lane, writing);
         }
     }
 

@@ -26,7 +26,7 @@ pub fn accept(endpoint: &Endpoint, socket: std::net::TcpStream) -> Result<Lane, 
     block_on(async { endpoint.accept_data(socket.try_into()?).await })
 }
 
-/// A session of one lane.
+/// One lane.
 pub struct Peer {
     lane: Lane,
     last_id: u64,
@@ -34,8 +34,18 @@ pub struct Peer {
 
 impl Peer {
     pub fn dial(endpoint: &Endpoint, node: &Address, tenant: TenantId) -> Result<Self, Error> {
+        Self::join(endpoint, node, tenant, (rand::random(), 0))
+    }
+
+    /// One lane of a session that may have others.
+    pub fn join(
+        endpoint: &Endpoint,
+        node: &Address,
+        tenant: TenantId,
+        (session, lane): (u128, u8),
+    ) -> Result<Self, Error> {
         let mut peer = Self { lane: block_on(endpoint.connect_data(node, tenant))?, last_id: 0 };
-        peer.send(&ToNode::Join { session: rand::random(), lane: 0 }, &[])?;
+        peer.send(&ToNode::Join { session, lane }, &[])?;
         Ok(peer)
     }
 

@@ -2,12 +2,16 @@
 //! time, so that anything can happen between any two.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
     time::Duration,
 };
 
-use kvkeep_node::{BUFFER_BYTES, Cache, ChunkKey, Decision, Direction, DriveQueue, Holders, Reader, Scheduler, Writer};
+use kvkeep_node::{
+    self as node, Access, BUFFER_BYTES, Cache, ChunkKey, Decision, Direction, DriveQueue, Holders, Reader, Scheduler,
+    Writer,
+};
 use kvkeep_protocol::{
     Principal, Time,
     data::{Backlog, Begin, ChunkHeader, DataRequest, Read, Refusal, TransferId, Write},
@@ -51,14 +55,16 @@ struct Served {
     start: Option<Step>,
 }
 
+/// What the parts of a write share.
 struct Writing {
     id: TransferId,
     from: Process,
     host: HostId,
     write: Write,
     body: Body,
-    writer: Writer,
-    next: u32,
+    access: Access,
+    /// Until the write ends, with how many I/Os are on their way.
+    writer: RefCell<Option<(Writer, usize)>>,
 }
 
 fn buffer_for(footprint: u64) -> Vec<u8> {
@@ -257,69 +263,105 @@ impl World {
             Ok(_) if (write.grant.generation.epoch(), write.grant.mount) != self.nodes[&host].fenced => {
                 self.oracle.violate(Promise::Fenced, format!("node {host} admitted a grant from before its fence"));
             }
-            Ok(writer) => self.await_chunk(Writing { id, from, host, write, body, writer, next: 0 }),
+            Ok(mut writer) => {
+                // As in a cluster of two releases, some writes come whole and some in parts.
+                let count = body.len() as u32;
+                let each = if self.rng.random() { count } else { self.rng.random_range(1..=count) };
+                let parts = Vec::from_iter((0..count).step_by(each as usize).map(|first| {
+                    let at = body[..first as usize].iter().map(|chunk| chunk.len() as u64).sum();
+                    (writer.part(first, each.min(count - first), at).expect("the part is well formed"), first)
+                }));
+                let (access, writer) = (writer.access().clone(), RefCell::new(Some((writer, 0))));
+                let writing = Rc::new(Writing { id, from, host, write, body, access, writer });
+                parts.into_iter().for_each(|(part, first)| self.await_chunk(writing.clone(), part, first));
+            }
             Err(refusal) => self.answer(id, host, Err(refusal)),
         }
     }
 
-    fn await_chunk(&mut self, mut writing: Writing) {
-        let Writing { id, from, host, .. } = writing;
-        if writing.writer.is_complete() {
-            // Registered before the node can report it done.
-            self.nodes.get_mut(&host).expect("it is up").unsynced.insert(writing.writer.id(), id);
-            if let Err(refusal) = self.drive_node(host, |node, _| node.finish_write(writing.writer)) {
-                self.answer(id, host, Err(refusal));
-            }
-            return;
+    /// A part that is on its way goes on until its next I/O, whatever has become of the others.
+    fn await_chunk(&mut self, writing: Rc<Writing>, mut part: node::Part, next: u32) {
+        let Writing { id, from, host, .. } = *writing;
+        if part.is_complete() {
+            return self.end_part(writing, part);
         }
-        let bytes = writing.body[writing.next as usize].len() as u64;
+        let bytes = writing.body[next as usize].len() as u64;
         let delay = self.stall() + self.time_between(from.host, host, bytes);
         self.send(from.host, self.process(host), delay, move |world| {
             if world.transfers.lost_power.contains(&from) && world.is_served(host, id) {
                 probe::reached("sim: a write waited for a peer that had lost power");
-                return world.step(host, TRANSFER_TICK, move |world| world.await_chunk(writing));
+                return world.step(host, TRANSFER_TICK, move |world| world.await_chunk(writing, part, next));
             }
             // A node stores a copy under no session. That may fail too, but only while faults last.
             let has_caller = world.is_served(host, id) || (!world.stormy && world.transfers.stores_a_copy(id));
             if !has_caller || !world.transfers.is_wanted(id) {
                 probe::reached("sim: a write outlived its caller");
                 if world.rng.random_ratio(1, 3) {
-                    return world.give_up(writing, Refusal::Malformed);
+                    return world.give_up(&writing, Refusal::Malformed);
                 }
             }
-            let (chunk, mut buffer) =
-                (&writing.body[writing.next as usize], buffer_for(writing.write.grant.footprint()));
-            let header = ChunkHeader::new(id, &writing.write.blocks, writing.next, chunk);
-            buffer[writing.writer.room(&header)].copy_from_slice(chunk);
-            let (at, length) = writing.writer.accept(&header, &mut buffer).expect("the chunk is intact");
-            buffer.truncate(length);
-            writing.next += 1;
-            world.write_chunk(writing, at, buffer);
+            let (chunk, mut buffer) = (&writing.body[next as usize], buffer_for(writing.write.grant.footprint()));
+            let header = ChunkHeader::new(id, &writing.write.blocks, next, chunk);
+            buffer[part.room(&header)].copy_from_slice(chunk);
+            let (at, bytes) = part.accept(&header, &mut buffer).expect("the chunk is intact");
+            let go_on = writing.clone();
+            let then = Box::new(move |world: &mut World| world.await_chunk(go_on, part, next + 1));
+            world.write_blocks(writing, (at, buffer[bytes].to_vec()), then);
         });
     }
 
-    fn write_chunk(&mut self, writing: Writing, at: u64, bytes: Vec<u8>) {
+    fn end_part(&mut self, writing: Rc<Writing>, part: node::Part) {
+        let mut shared = writing.writer.borrow_mut();
+        let Some((writer, ios)) = &mut *shared else { return };
+        let writes = writer.add(part).expect("the parts lie end to end");
+        *ios += writes.len();
+        drop(shared);
+        self.finish_if_written(&writing);
+        for blocks in writes {
+            let same = writing.clone();
+            let then = Box::new(move |world: &mut World| {
+                same.writer.borrow_mut().iter_mut().for_each(|(_, ios)| *ios -= 1);
+                world.finish_if_written(&same);
+            });
+            self.write_blocks(writing.clone(), blocks, then);
+        }
+    }
+
+    fn finish_if_written(&mut self, &Writing { id, host, ref writer, .. }: &Writing) {
+        let Some((writer, _)) = writer.borrow_mut().take_if(|(writer, ios)| writer.is_complete() && *ios == 0) else {
+            return;
+        };
+        // Registered before the node can report it done.
+        self.nodes.get_mut(&host).expect("it is up").unsynced.insert(writer.id(), id);
+        if let Err(refusal) = self.drive_node(host, |node, _| node.finish_write(writer)) {
+            self.answer(id, host, Err(refusal));
+        }
+    }
+
+    fn write_blocks(&mut self, writing: Rc<Writing>, (at, bytes): (u64, Vec<u8>), then: Step) {
         let host = writing.host;
         self.queue_io(host, Direction::Write, bytes.len() as u64, move |world| {
-            match world.drive_node(host, |node, now| node.pin(now, writing.writer.access())) {
+            match world.drive_node(host, |node, now| node.pin(now, &writing.access)) {
                 Ok(Some(pin)) => Box::new(move |world| {
                     let namespace = writing.write.grant.namespace;
                     pin.pieces(at, bytes.len())
                         .for_each(|(offset, range)| world.oracle.landing(namespace, offset, range.len() as u64));
                     let written = pin.write(&*world.disk(host), at, &bytes).is_ok();
                     match world.drive_node(host, |node, now| node.unpin(now, pin, written)) {
-                        Ok(()) => world.await_chunk(writing),
-                        Err(refusal) => world.give_up(writing, refusal),
+                        Ok(()) => then(world),
+                        Err(refusal) => world.give_up(&writing, refusal),
                     }
                 }),
-                Ok(None) => Box::new(move |world| world.write_chunk(writing, at, bytes)),
-                Err(refusal) => Box::new(move |world| world.give_up(writing, refusal)),
+                Ok(None) => Box::new(move |world| world.write_blocks(writing, (at, bytes), then)),
+                Err(refusal) => Box::new(move |world| world.give_up(&writing, refusal)),
             }
         });
     }
 
-    fn give_up(&mut self, Writing { id, host, writer, .. }: Writing, refusal: Refusal) {
-        self.drive_node(host, |node, _| node.abort_write(writer));
-        self.answer(id, host, Err(refusal));
+    fn give_up(&mut self, &Writing { id, host, ref writer, .. }: &Writing, refusal: Refusal) {
+        if let Some((writer, _)) = writer.take() {
+            self.drive_node(host, |node, _| node.abort_write(writer));
+            self.answer(id, host, Err(refusal));
+        }
     }
 }

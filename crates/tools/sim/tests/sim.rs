@@ -28,6 +28,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
         "master: a prefix went on to another node",
         "consensus: a start used an increment",
         "oracle: an object was pinned",
+        "node: a write came in parts",
     ] {
         assert!(count(path) > 100, "{path}: {}", count(path));
     }

@@ -12,18 +12,18 @@ use proptest::prelude::*;
 use crate::rig::*;
 
 /// An object with a whole chunk for each length, in a grant of this many bytes and two extents.
-fn grant(rig: &mut Rig, lengths: &[usize], bytes: u64) -> Write {
+pub fn grant(rig: &mut Rig, lengths: &[usize], bytes: u64) -> Write {
     let blocks = bytes / BLOCK_BYTES;
     let extents = [(blocks, blocks.div_ceil(2)), (0, blocks / 2)];
     rig.grant_in(&extents[..blocks.min(2) as usize], (lengths.len() * CHUNK_BYTES) as u64)
 }
 
-fn exact(lengths: &[usize]) -> u64 {
+pub fn exact(lengths: &[usize]) -> u64 {
     compressed_footprint((lengths.len() * CHUNK_BYTES) as u64, lengths.iter().sum::<usize>() as u64)
 }
 
 /// Gives the stored bytes, end to end.
-fn write(rig: &mut Rig, write: &Write, lengths: &[usize]) -> Result<Vec<u8>, Refusal> {
+pub fn write(rig: &mut Rig, write: &Write, lengths: &[usize]) -> Result<Vec<u8>, Refusal> {
     let (mut writer, body) = (rig.begin(write)?, body(write));
     let chunks: Vec<_> = body.chunks(CHUNK_BYTES).zip(lengths).map(|(chunk, length)| &chunk[..*length]).collect();
     chunks.iter().zip(0..).try_for_each(|(chunk, index)| rig.write_stored(&mut writer, write, index, chunk))?;

@@ -168,7 +168,7 @@ fn a_chunk_damaged_on_the_wire_is_not_stored() {
     let write = rig.grant(0, 100);
     let mut writer = rig.begin(&write).unwrap();
     let header = data::ChunkHeader::new(data::TransferId(0), &write.blocks, 0, &body(&write));
-    assert_eq!(writer.accept(&header, &mut [0; 4096]), Err(Refusal::Corrupt));
+    assert_eq!(writer.whole().unwrap().accept(&header, &mut [0; 4096]), Err(Refusal::Corrupt));
     assert_eq!(rig.node.finish_write(writer), Err(Refusal::Malformed));
 }
 

@@ -7,6 +7,7 @@ mod fences;
 mod format;
 mod meter;
 mod moving;
+mod parts;
 mod popularity;
 mod restored;
 mod rig;

@@ -1,8 +1,8 @@
 //! A node on a disk in memory, with the test as its primary and its clients.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use kvkeep_node::{BUFFER_BYTES, Config, Disk, Effect, MemoryDisk, Node, WriteId, Writer};
+use kvkeep_node::{BUFFER_BYTES, Config, Disk, Effect, MemoryDisk, Node, Part, WriteId, Writer};
 use kvkeep_protocol::{
     control::{Announce, FromMaster, ToMaster},
     data::{ChunkHeader, Grant, GrantKey, Read, Refusal, TransferId, Write, WriteReply},
@@ -24,6 +24,8 @@ pub struct Rig {
     pub mount: MountGeneration,
     pub done: Vec<(WriteId, WriteReply)>,
     sent: Vec<NodeMessage>,
+    /// The one part of each write that comes in order.
+    wholes: BTreeMap<WriteId, Part>,
     counter: u64,
 }
 
@@ -121,7 +123,7 @@ impl Rig {
     pub fn unmounted(disk: MemoryDisk) -> Self {
         let node = Node::open(&disk, config()).unwrap();
         let (now, epoch, mount, done, sent) = Default::default();
-        Self { disk, node, now, epoch, mount, done, sent, counter: 0 }
+        Self { disk, node, now, epoch, mount, done, sent, wholes: BTreeMap::new(), counter: 0 }
     }
 
     pub fn restart(&mut self) {
@@ -290,12 +292,39 @@ impl Rig {
     }
 
     pub fn write_stored(&mut self, writer: &mut Writer, write: &Write, index: u32, chunk: &[u8]) -> WriteReply {
-        let mut buffer = vec![0xAA; BUFFER_BYTES];
+        let mut part = if index == 0 { writer.whole()? } else { self.wholes.remove(&writer.id()).unwrap() };
+        self.write_in_part(writer, &mut part, write, index, chunk)?;
+        if part.is_complete() {
+            return self.end_part(writer, part);
+        }
+        self.wholes.insert(writer.id(), part);
+        Ok(())
+    }
+
+    pub fn write_in_part(
+        &mut self,
+        writer: &Writer,
+        part: &mut Part,
+        write: &Write,
+        index: u32,
+        chunk: &[u8],
+    ) -> WriteReply {
+        let mut buffer = vec![0xAA; part.buffer_bytes()];
         let header = ChunkHeader::new(TransferId(0), &write.blocks, index, chunk);
-        buffer[writer.room(&header)].copy_from_slice(chunk);
-        let (at, length) = writer.accept(&header, &mut buffer)?;
+        buffer.get_mut(part.room(&header)).ok_or(Refusal::Malformed)?.copy_from_slice(chunk);
+        let (at, bytes) = part.accept(&header, &mut buffer)?;
+        self.write_blocks(writer, at, &buffer[bytes])
+    }
+
+    pub fn end_part(&mut self, writer: &mut Writer, part: Part) -> WriteReply {
+        writer.add(part)?.into_iter().try_for_each(|(at, bytes)| self.write_blocks(writer, at, &bytes))
+    }
+
+    fn write_blocks(&mut self, writer: &Writer, at: u64, bytes: &[u8]) -> WriteReply {
+        assert!(at.is_multiple_of(BLOCK_BYTES) && (bytes.len() as u64).is_multiple_of(BLOCK_BYTES));
+        assert!(bytes.len() <= BUFFER_BYTES && at + bytes.len() as u64 <= writer.access().footprint());
         let pin = self.node.pin(self.now, writer.access())?.expect("nothing is in the way");
-        let succeeded = pin.write(&self.disk, at, &buffer[..length]).is_ok();
+        let succeeded = pin.write(&self.disk, at, bytes).is_ok();
         self.node.unpin(self.now, pin, succeeded)
     }
 

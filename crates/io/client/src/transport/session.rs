@@ -4,7 +4,6 @@
 //! the session's width, so that several cores can move them. Lanes stay open.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
     convert::Infallible,
     io, mem,
@@ -25,7 +24,10 @@ use kvkeep_protocol::{
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use super::Transport;
+use super::{
+    Transport,
+    writes::{Sending, Writes},
+};
 use crate::transfer::{Body, Transfer};
 
 /// What the driver must hear of at once.
@@ -44,9 +46,6 @@ pub(crate) enum Event {
 const BYTES_TO_EARN_A_LANE: u64 = 16 << 20;
 
 pub(crate) type OnEvent<'a> = &'a (dyn Fn(Event) + Sync);
-
-/// Those likeliest to be read go first, and then the oldest.
-type Writes = BTreeMap<(Reverse<u8>, TransferId), Arc<Transfer>>;
 
 pub(crate) struct Session {
     pub node: Address,
@@ -69,6 +68,8 @@ struct State {
     credited: [Writes; 2],
     /// Each open lane's signal that there may be something for it to send.
     lanes: BTreeMap<u8, Arc<Notify>>,
+    /// The lanes that last found no write to send, and have not been woken for one.
+    idle: BTreeSet<u8>,
     width: u8,
     /// Of all the large transfers that it has been given.
     bulk_bytes: u64,
@@ -90,10 +91,23 @@ impl State {
         if self.lanes.range(lanes.clone()).next().is_some() { lanes } else { 0..=0 }
     }
 
-    fn next_write(&mut self, lane: u8) -> Option<Arc<Transfer>> {
-        let may_take = [lane == 0, self.bulk_lanes().contains(&lane)];
-        let mut queues = self.credited.iter_mut().zip(may_take).filter(|(_, may)| *may);
-        queues.find_map(|(writes, _)| Some(writes.pop_first()?.1))
+    /// If there is more to send, it wakes the next lane that has nothing to do.
+    fn next_write(&mut self, lane: u8) -> Option<Sending> {
+        if let Some(small) = (lane == 0).then(|| self.credited[0].take(1)).flatten() {
+            return Some(small);
+        }
+        let bulk_lanes = Some(self.bulk_lanes()).filter(|lanes| lanes.contains(&lane));
+        let sending = bulk_lanes.and_then(|lanes| self.credited[1].take(self.lanes.range(lanes).count()));
+        _ = if sending.is_none() { self.idle.insert(lane) } else { self.idle.remove(&lane) };
+        self.wake_a_writer();
+        sending
+    }
+
+    fn wake_a_writer(&mut self) {
+        if let Some(&lane) = self.idle.range(self.bulk_lanes()).next().filter(|_| !self.credited[1].is_empty()) {
+            self.idle.remove(&lane);
+            self.wake(lane..=lane);
+        }
     }
 
     fn wake(&self, lanes: RangeInclusive<u8>) {
@@ -145,7 +159,7 @@ impl Session {
 
     fn forget(state: &mut State, id: TransferId) -> bool {
         let Some(transfer) = state.transfers.remove(&id) else { return false };
-        state.credited[usize::from(transfer.is_bulk())].remove(&(Reverse(transfer.priority), id));
+        state.credited[usize::from(transfer.is_bulk())].remove(&transfer);
         true
     }
 
@@ -176,7 +190,7 @@ impl Session {
                     outcome.into_iter().for_each(|outcome| on_event(Event::Ended(header.transfer, outcome)));
                 }
                 FromNode::Chunk(_) => return Err(io::Error::new(io::ErrorKind::InvalidData, "a chunk is too long")),
-                FromNode::Credit(id) => self.credit(id),
+                FromNode::Credit(id, takes_parts) => self.credit(id, takes_parts),
                 FromNode::Queued(id, backlog) => on_event(Event::Queued(id, backlog)),
                 FromNode::Referred(id, backlog, peers) => {
                     if Self::forget(&mut self.state(), id) {
@@ -206,17 +220,17 @@ impl Session {
         }
     }
 
-    fn credit(&self, id: TransferId) {
+    fn credit(&self, id: TransferId, takes_parts: bool) {
         let mut state = self.state();
         let Some(transfer) = state.transfers.get(&id).cloned() else { return };
         let is_bulk = transfer.is_bulk();
-        state.credited[usize::from(is_bulk)].insert((Reverse(transfer.priority), id), transfer);
-        state.wake(if is_bulk { state.bulk_lanes() } else { 0..=0 });
+        state.credited[usize::from(is_bulk)].add(transfer, takes_parts);
+        if is_bulk { state.wake_a_writer() } else { state.wake(0..=0) }
     }
 
     async fn send(&self, lane: &mut LaneSender, number: u8, on_event: OnEvent<'_>) -> io::Result<Infallible> {
         let work = self.state().lanes.entry(number).or_default().clone();
-        let mut writing: Option<(Arc<Transfer>, u32)> = None;
+        let mut writing: Option<Sending> = None;
         loop {
             if number == 0 {
                 let unsent = mem::take(&mut self.state().unsent);
@@ -226,21 +240,25 @@ impl Session {
             } else if self.state().to_ping.remove(&number) {
                 lane.send_with(&ToNode::Ping, PING_PADDING).await?;
             }
-            let next = writing.take().or_else(|| Some((self.state().next_write(number)?, 0)));
-            let Some((transfer, index)) = next else {
+            let Some(Sending { transfer, mut chunks, part }) =
+                writing.take().or_else(|| self.state().next_write(number))
+            else {
                 lane.flush().await?;
                 work.notified().await;
                 continue;
             };
+            if let Some(part) = part {
+                lane.send(&ToNode::Part(part)).await?;
+            }
             let mut staging = Scratch::take();
-            match transfer.encode(index, &mut staging) {
+            match transfer.encode(chunks.next().expect("a part has chunks"), &mut staging) {
                 Ok(header) => lane.send_with(&ToNode::Chunk(header), &staging[..header.length as usize]).await?,
                 Err(failure) => {
                     on_event(Event::Ended(transfer.id, Err(failure)));
                     continue;
                 }
             }
-            writing = (index + 1 < transfer.blocks().chunks()).then_some((transfer, index + 1));
+            writing = (!chunks.is_empty()).then_some(Sending { transfer, chunks, part: None });
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod connections;
 mod files;
+mod parts;
 mod rig;
 mod runs;
 mod transfers;

@@ -191,6 +191,11 @@ impl Rig {
         Peer::dial(&endpoint(Role::Tenant("acme".into())), self.node.address().unwrap(), tenant()).unwrap()
     }
 
+    pub fn join(&self, session: u128, lane: u8) -> Peer {
+        Peer::join(&endpoint(Role::Tenant("acme".into())), self.node.address().unwrap(), tenant(), (session, lane))
+            .unwrap()
+    }
+
     /// A grant of two extents that meet inside a chunk and lie in the wrong order, from this offset of the data area.
     pub fn grant(&mut self, offset: u64, size: u64) -> Write {
         self.grant_run(offset, Shape::lone(size))
