@@ -28,9 +28,8 @@ Independent tests of 0.5.0 (model-run) saw each of these once, or found it by re
 
 ## After the redesigns of 0.6.0
 
-These come from the last checks of 39fb52c6: three runs of the recorder, with 3.2 million answers under 441 faults, and 2,500 new seeds of the simulator. None gave a wrong value or lost a kept object. Neither lead has a script yet.
+These come from the last checks of 39fb52c6: three runs of the recorder, with 3.2 million answers under 441 faults, and 2,500 new seeds of the simulator. None gave a wrong value or lost a kept object.
 
 | Check | Lead |
 |---|---|
-| `record.py --mode shares --seed 9102` | One save of 41 packed blocks, with a timeout of 0.5 s at a full quota, answered `UNAVAILABLE` for its head, `EXISTS` for the middle, `DECLINED` for four blocks and `SAVED` for the last two. So two blocks were saved behind a gap, as in what is left of B470. It is not traced |
 | `kvkeep-sim --replay 910121 --turn-back` | A block was evicted, and the one after it stayed. The log had pinned that one by itself, which the rule allows, so the oracle may have missed the pin. That is not confirmed |

@@ -52,7 +52,7 @@ threads' work, since each try of a waiting save made one for every block. Only a
 The prototype declined any save whose parent went in the last 5 s, and four stories met `DECLINED`.
 
 **Three were a real livelock.** A client asks again for a declined run if later runs of its save have committed, since only that run can bring them within reach. 0.5.0 granted the
-second try, behind the gap. The prototype declined every try, so the call would spin until its deadline. Now the request says that it `fills_gap`, and the answer `ParentEvicted` is final.
+second try, behind the gap. The prototype declined every try, so the call would spin until its deadline. Now the answer `ParentEvicted` is final. The runs that had passed it were still reported `SAVED`, which the recorder saw once in 3.2 million answers. They are now `UNAVAILABLE`.
 A client of 0.5.0 never gets that answer, and asks again until its deadline. **The fourth** filled its cache with ten conversations at once, twice what fits, and had counted on saves behind gaps.
 
 | Option | Outcome |

@@ -23,6 +23,9 @@ Record = collections.namedtuple("Record", "keys calls stalls troubles counts")
 #: some may have held the key, and is `UNLISTED` in the others.
 PUTS, BODIES, REFUSED = ("put", "save"), ("get", "load", "part", "held"), ("EXISTS", "BUSY", "DECLINED", "SHED")
 PATIENT = 5.0
+#: These rules bound a wait, so a machine that is short of CPU can break them.
+TIMED = ["deadline", "unavailable in calm", "unavailable in one fault", "election", "recovery", "handover", "drain"]
+TIMED += ["needless declined", "needless declined keep"]
 PROMISES = {
     "bytes": "P1 P2 P3 P7 P8 P24 P25 P81 P92 P97 P150",
     "refused but stored": "P17 P18 P33",
@@ -578,7 +581,8 @@ def check_calls(record, world, checked):
                 yield "saved after declined", names[0], op, statuses
         if op.kind in PUTS and not op.keep and op.timeout >= PATIENT and not is_slow and within(facts["calm"], op):
             checked["needless declined"] += 1
-            if "DECLINED" in statuses and "/greedy" not in names[0]:  # B760
+            is_cut = world.may_evict(tenant_of(names[0])) and any("the block before it" in it.note for it in ops)
+            if "DECLINED" in statuses and not is_cut and "/greedy" not in names[0]:  # B760
                 yield "needless declined", names[0], ops[statuses.index("DECLINED")], statuses
         if (
             op.keep

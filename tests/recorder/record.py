@@ -493,13 +493,15 @@ def main():
     parser.add_argument(
         "--allow", default="", help='rules that are printed but do not fail the run, such as "ttl,miss while replaced"'
     )
+    parser.add_argument("--busy-machine", action="store_true", help="also allow the rules that bound a wait")
     parser.add_argument("--self-test", action="store_true")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
+    allowed = args.allow.split(",") + (checker.TIMED if args.busy_machine else [])
     if args.self_test:
         return selftest.run()
     if args.check:
-        return checker.judge(args.check, args.show, selftest.doctor, args.allow.split(","))
+        return checker.judge(args.check, args.show, selftest.doctor, allowed)
     if not args.inside:
         if os.geteuid() or not all(map(shutil.which, "kvkeep unshare nsenter ip nft tc".split())):
             print("could not run: it needs root, and kvkeep, unshare, nsenter, ip, nft and tc")
@@ -538,7 +540,7 @@ def main():
         shutil.rmtree(rig.data)
         with open(f"{folder}/facts.json", "w") as file:
             json.dump(rig.facts, file)
-    failed = checker.judge(folder, args.show, selftest.doctor, args.allow.split(","))
+    failed = checker.judge(folder, args.show, selftest.doctor, allowed)
     print(f"the record is in {folder}") if failed or args.out else shutil.rmtree(folder)
     return failed
 

@@ -149,6 +149,8 @@ def run():
         ("deadline", "keep/hot", base + [hit(4, 1, timeout=0.1)], {}),
         ("no cause", "keep/hot", [op("get", 1, "UNAVAILABLE")], {}),
         ("needless declined", "keep/chain", [put(4, 1, "DECLINED")], calm),
+        ("needless declined", "keep/chain", [put(4, 1, "DECLINED", note="the block before it")], calm),
+        (None, "churn/chain", [put(4, 1, "DECLINED", note="the block before it")], calm),
         ("unavailable in calm", "keep/hot", base + [down(4)], calm),
         ("unavailable in one fault", "keep/two", base + [down(4)], fault("kill", "node")),
         ("unavailable at the end", "keep/hot", base + [down(4, who="sweep#2")], {}),

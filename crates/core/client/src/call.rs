@@ -235,7 +235,7 @@ pub struct Answer {
     pub status: Status,
     /// The object's size on a hit, and otherwise zero.
     pub size: u64,
-    /// Why, if the status is [`Status::Unavailable`], or a keep was [`Status::Declined`].
+    /// Why, if the status is [`Status::Unavailable`], or a keep or a save behind a gap was [`Status::Declined`].
     pub cause: Option<Cause>,
 }
 
@@ -257,8 +257,11 @@ impl From<Status> for Answer {
 
 impl From<Cause> for Answer {
     fn from(cause: Cause) -> Self {
-        let status =
-            if matches!(cause, Cause::NotKept(_) | Cause::NotWritten) { Status::Declined } else { Status::Unavailable };
+        let status = if matches!(cause, Cause::NotKept(_) | Cause::NotWritten | Cause::ParentGone) {
+            Status::Declined
+        } else {
+            Status::Unavailable
+        };
         Self { status, size: 0, cause: Some(cause) }
     }
 }
@@ -304,6 +307,10 @@ pub enum Cause {
     NotKept(NotKept),
     #[error("the cache had no room or no time to write it")]
     NotWritten,
+    #[error("the block before it is no longer stored")]
+    ParentGone,
+    #[error("it was written, but an earlier block of its prompt was then declined")]
+    BehindGap,
     #[error("the answer to the commit was lost, as when the primary or the way to it changes")]
     CommitLost,
     #[error("too few nodes are up to witness that the key's earlier value is gone")]

@@ -193,13 +193,13 @@ impl Save {
             return self.settle(index, Cause::Node(Refusal::Overloaded));
         }
         self.shed_from = self.shed_from.into_iter().chain([index]).min();
-        self.decline(cx, index);
+        self.decline(cx, index, Status::Declined);
         self.waiting.split_off(&index).into_iter().for_each(|later| self.settle(later, Status::Declined));
     }
 
     /// The runs behind it in a chain would be out of reach, so they go too.
-    fn decline(&mut self, cx: &mut Context, index: usize) {
-        self.settle(index, Status::Declined);
+    fn decline(&mut self, cx: &mut Context, index: usize, answer: impl Into<Answer>) {
+        self.settle(index, answer);
         if !self.chain.is_prefix || self.is_behind_declined(index) {
             return;
         }
@@ -274,7 +274,7 @@ impl Save {
             beside: self.chain.beside.map(Box::new),
             will_keep: self.keep.is_some(),
             great_depths: indexes.iter().filter_map(|&index| self.chain.great_depth(index)).collect(),
-            fills_gap: self.fills_gap(indexes[0]),
+            names_gaps: true,
             counts_on_parent: indexes[0] == 0 && self.chain.parent().is_some_and(|it| cx.chain_ends.contains(it)),
         };
         let ask = if self.was_granted { Masters::ask_first } else { Masters::ask };
@@ -309,8 +309,8 @@ impl Save {
                 Reserved::Granted(grants) => self.write(cx, index, grants.into_vec()),
                 Reserved::Exists => self.settle(index, Status::Exists),
                 Reserved::Busy if !self.outwaits_others() => self.settle(index, Status::Busy),
-                Reserved::ParentEvicted => self.decline(cx, index),
-                Reserved::Declined if !self.fills_gap(index) => self.decline(cx, index),
+                Reserved::ParentEvicted => self.decline(cx, index, Cause::ParentGone),
+                Reserved::Declined if !self.fills_gap(index) => self.decline(cx, index, Status::Declined),
                 Reserved::Later | Reserved::Busy | Reserved::Declined => {
                     self.unwritten.remove(&index);
                     self.retry(self.asked_at, index, Cause::NotReady);
@@ -412,7 +412,10 @@ impl Save {
             let unsaved = runs.into_iter().map(|buffers| self.chain.wanted(buffers, ObjectId::default()));
             cx.masters.tell(Request::Unsaved(unsaved.collect()), cx.effects);
         }
-        let answers: Vec<_> = self.answers.iter().flatten().copied().collect();
+        let mut answers: Vec<_> = self.answers.iter().flatten().copied().collect();
+        // These passed the declined run. No load can reach them, and the primary evicts them.
+        let passed = answers.iter_mut().skip(self.declined_from.unwrap_or(usize::MAX));
+        passed.filter(|it| it.status == Status::Saved).for_each(|it| *it = Cause::BehindGap.into());
         let is_stored = |answer: &&Answer| matches!(answer.status, Status::Saved | Status::Exists | Status::Busy);
         match (answers.iter().take_while(is_stored).count().checked_sub(1), self.chain.parent()) {
             (Some(end), _) if self.chain.is_prefix => cx.chain_ends.note(self.chain.key(end)),

@@ -235,9 +235,9 @@ pub struct Reserve {
     /// The depth of each run that is deeper than its [`Link`] can say, by its first key.
     #[wire(added)]
     pub great_depths: Vec<(KeyDigest, u32)>,
-    /// Later runs of the first object's chain may be stored, so its client would ask again after [`Reserved::Declined`].
+    /// The client knows [`Reserved::ParentEvicted`], which those of 0.5.0 do not.
     #[wire(added)]
-    pub fills_gap: bool,
+    pub names_gaps: bool,
     /// The client has seen the first object's parent stored, so the chain is declined if that is missing.
     #[wire(added)]
     pub counts_on_parent: bool,
@@ -278,7 +278,7 @@ impl Reserve {
             beside: None,
             will_keep: false,
             great_depths: Vec::new(),
-            fills_gap: false,
+            names_gaps: false,
             counts_on_parent: false,
         }
     }
@@ -380,7 +380,7 @@ pub enum Reserved {
         blocks: Vec<BlockState>,
         most: u16,
     },
-    /// It is declined, and asking again would not help. Only for a request that [fills a gap](Reserve::fills_gap).
+    /// It is declined, and asking again would not help. Only for a request that [names gaps](Reserve::names_gaps).
     ParentEvicted,
 }
 

@@ -58,7 +58,7 @@ impl Draw {
             beside: self.lead(),
             will_keep: self.0.random_bool(0.1),
             great_depths: Vec::new(),
-            fills_gap: false,
+            names_gaps: false,
             counts_on_parent: false,
         }
     }

@@ -337,8 +337,22 @@ fn a_block_that_later_ones_have_passed_is_declined_if_its_parent_was_evicted() {
     stage.answer(Reply::Committed(vec![Committed::Gone; 2]));
     stage.wait_ms(32);
     let asked = stage.answer(Reply::Reserved(vec![Reserved::ParentEvicted; 2]));
-    assert!(matches!(asked, Request::Reserve(reserve) if reserve.fills_gap));
+    assert!(matches!(asked, Request::Reserve(reserve) if reserve.names_gaps));
     assert_eq!(stage.statuses(call), [Declined; 2]);
+}
+
+#[test]
+fn no_block_is_saved_behind_one_that_it_passed_and_whose_parent_was_evicted() {
+    let mut stage = Stage::new();
+    let (sizes, options) = (vec![MIB; 2], <_>::default());
+    let call =
+        stage.start(Call::Put { keys: keys(3), skipped: 0, beside: None, sizes, prefix: true, options, keep: None });
+    stage.answer(Reply::Reserved(vec![Reserved::Later, granted(1, &[1])]));
+    stage.finish_all();
+    stage.answer(Reply::Committed(vec![Committed::Saved]));
+    stage.wait_ms(32);
+    stage.answer(Reply::Reserved(vec![Reserved::ParentEvicted]));
+    assert_eq!(stage.statuses(call), [Declined, Unavailable]);
 }
 
 #[test]

@@ -57,8 +57,8 @@ impl Saving {
         let objects = self.waiting.iter().take(1024).map(|&depth| self.blocks[depth].objects[0].clone()).collect();
         let before = self.waiting.iter().take(1024).max().filter(|_| self.blocks[0].pin).map_or(0, |&depth| depth);
         let leading = self.blocks[..before].iter().map(|block| block.objects[0].identity.key).collect();
-        let fills_gap = self.waiting[0] < self.furthest_committed;
-        let request = Request::Reserve(Reserve { objects, leading, fills_gap, ..self.blocks[0].clone() });
+        let names_gaps = self.waiting[0] < self.furthest_committed;
+        let request = Request::Reserve(Reserve { objects, leading, names_gaps, ..self.blocks[0].clone() });
         let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, request) else { panic!() };
         let asked = Vec::from_iter(self.waiting.drain(..answers.len()));
         for (depth, answer) in asked.into_iter().zip(answers) {

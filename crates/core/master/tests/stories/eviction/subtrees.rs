@@ -186,7 +186,7 @@ fn a_save_whose_chain_is_evicted_while_it_writes_is_not_stored_and_is_told_not_t
     evict_all(&mut stage);
     assert_eq!(stage.commit(CLIENT, &next, &grants), Some(Committed::Gone));
     assert_eq!(stage.reserve(CLIENT, &next), Reserved::Declined);
-    assert_eq!(stage.reserve(CLIENT, &Reserve { fills_gap: true, ..next }), Reserved::ParentEvicted);
+    assert_eq!(stage.reserve(CLIENT, &Reserve { names_gaps: true, ..next }), Reserved::ParentEvicted);
 }
 
 #[test]
