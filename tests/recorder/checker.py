@@ -581,7 +581,7 @@ def check_calls(record, world, checked):
                 yield "saved after declined", names[0], op, statuses
         if op.kind in PUTS and not op.keep and op.timeout >= PATIENT and not is_slow and within(facts["calm"], op):
             checked["needless declined"] += 1
-            is_cut = world.may_evict(tenant_of(names[0])) and any("the block before it" in it.note for it in ops)
+            is_cut = world.may_evict(tenant_of(names[0])) and any("block before it" in str(it.note) for it in ops)
             if "DECLINED" in statuses and not is_cut and "/greedy" not in names[0]:  # B760
                 yield "needless declined", names[0], ops[statuses.index("DECLINED")], statuses
         if (
