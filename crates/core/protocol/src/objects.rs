@@ -49,12 +49,12 @@ pub enum Request {
     /// A node and this client don't accept each other's credentials, so its next [`Self::Unreachable`] says nothing of other
     /// clients. Not answered.
     ShutOut,
-    /// At any master: some of a prompt's keys, head first, from a client that is choosing among groups. Answered at once by
-    /// [`Reply::Probed`].
-    Probe(Vec<KeyDigest>),
     /// What a request from a later release is read as. Answered by [`Reply::Unsupported`].
     #[wire(unknown)]
     Unknown(String),
+    /// At any master: some of a prompt's keys, head first, from a client that is choosing among groups. Answered at once by
+    /// [`Reply::Probed`].
+    Probe(Vec<KeyDigest>),
 }
 
 /// How long a [`Request::Waiting`] holds, at least.
@@ -110,10 +110,10 @@ pub enum Reply {
     Calm,
     /// In order, each for so many keys. For a `prefix`, they end with the first key that is not kept.
     Kept(Vec<(Kept, u32)>),
-    Probed(Probed),
     /// The master does not know the request, or the client does not know the reply. So it may have taken effect.
     #[wire(unknown)]
     Unsupported(String),
+    Probed(Probed),
 }
 
 /// A hint. It may be out of date.
