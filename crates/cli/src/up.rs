@@ -34,6 +34,7 @@ use crate::{
 /// How long a start may take before `up` says what it is waiting for.
 const PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(20);
+const PRIMARY_ANSWERS_WITHIN: Duration = Duration::from_millis(250);
 const CLUSTER_FILE: &str = "cluster";
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -161,7 +162,10 @@ fn start(cluster: &mut Cluster, group: usize, file: &Path, is_unfinished: bool) 
             return Ok(false);
         }
         cluster.check_alive()?;
-        let (awaited, status) = (cluster.awaited(&mut admin), admin.status(Duration::ZERO).unwrap_or_default());
+        let awaited = cluster.awaited(&mut admin);
+        // With no time for the primary's answer, a standby's would do, and only the primary knows of the seats.
+        let status =
+            admin.status(if cluster.is_new { Duration::ZERO } else { PRIMARY_ANSWERS_WITHIN }).unwrap_or_default();
         let seats =
             if is_unfinished { ENOUGH_SEATS.min((cluster.nodes.len() + cluster.witnesses.len()) as u32) } else { 0 };
         let is_witnessed = line.is_some() && status.settled_seats >= seats;

@@ -33,6 +33,7 @@ fn shape(nodes: usize, objects: u64) -> Shape {
     kvkeep_cluster::set_program(Path::new(PROGRAM));
     let master_args = ["--lease", "3s", "--snapshot-after", "256KiB"].map(Into::into).into();
     Shape {
+        groups: 1,
         records: RECORDS,
         ballast: 0,
         ballast_run: 1,
@@ -393,4 +394,21 @@ fn workers_load_a_running_cluster_and_notice_a_lost_disk() -> Result<()> {
     let (figures, is_sound) = load(0, "--verify")?;
     assert!(!is_sound && figures["lost"].as_u64() > Some(0), "{figures}");
     Ok(())
+}
+
+#[test]
+fn the_benchmarks_run_over_several_groups() {
+    let run = |flags: &str| {
+        let output =
+            std::process::Command::new(env!("CARGO_BIN_EXE_kvkeep")).args(flags.split_whitespace()).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()
+    };
+    let saves =
+        run("bench fleet saves --json --groups 2 --records 100000 --disks 8 --copies 2 --duration 300ms --cold");
+    assert!(saves["evicted_copies_per_s"].as_f64() > Some(0.0) && saves["lost_or_wrong"] == 0, "{saves}");
+    let fleet =
+        run("bench fleet --json --groups 2 --masters 1 --nodes 6 --disks 1 --records 10000 --clients 2 --load 0.01 \
+                     --duration 1s --only steady --plaintext");
+    assert!(fleet["steady_get_keys_per_s"].as_f64() > Some(0.0) && fleet["lost"] == 0, "{fleet}");
 }

@@ -354,3 +354,16 @@ fn up_runs_several_groups_with_one_page_and_grows_by_one() -> Result<()> {
     assert_eq!(Vec::from_iter(up.processes().iter().map(|it| &it["group"])), [0, 0, 0, 2, 2, 2]);
     up.end(Signal::TERM).map(drop)
 }
+
+/// B2430. After its first four seconds, `up` took a standby's word that no witness was seated.
+#[test]
+fn a_slow_first_start_still_ends() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let flags = [&["up", "--dir", dir.path().to_str().unwrap(), "--masters", "7"], &SMALL[..]].concat();
+    let up = Up { child: spawn_tied(command(flags))?, description: Value::Null };
+    eventually("the pending line", || Ok(dir.path().join("cluster").exists()))?;
+    kill_process(Pid::from_child(&up.child), Signal::STOP)?;
+    std::thread::sleep(std::time::Duration::from_millis(4500));
+    kill_process(Pid::from_child(&up.child), Signal::CONT)?;
+    eventually("cluster.json", || Ok(dir.path().join("cluster.json").exists()))
+}

@@ -72,6 +72,11 @@ impl Cluster {
         self.wait_in(group, "a primary", |_| true)
     }
 
+    /// The same for every group.
+    pub fn statuses(&self) -> anyhow::Result<Vec<ClusterStatus>> {
+        (0..self.spec.groups).map(|group| self.status_of(group)).collect()
+    }
+
     fn wait_in(
         &self,
         group: usize,

@@ -14,16 +14,16 @@ use anyhow::Result;
 use kvkeep_cluster::Cluster;
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Role};
 use kvkeep_protocol::{
-    Blocks, ConnectionId, Epoch, Extent, ExtentGeneration, Geometry, InstanceId, KeyDigest, NamespaceId, RequestId,
+    Blocks, ConnectionId, Epoch, InstanceId, KeyDigest, RequestId,
     control::{FromMaster, PrimaryFinder, ToMaster},
     footprint,
-    limits::{BLOCK_BYTES, HEARTBEAT, MAX_BATCH},
-    mount::{self, Described, Health, Mount, NodeMessage, NodeOrder},
+    limits::{HEARTBEAT, MAX_BATCH},
+    mount::{Health, NodeMessage},
     objects::{Committed, Found, Link, Lookup, Reply, Request, Reserve, Reserved, Wanted, Written},
 };
 use parking_lot::Mutex;
 
-use crate::ledger::PREFIX;
+use crate::{ledger::PREFIX, stub_disk::Disk};
 
 pub const TENANT: &str = "ballast";
 const RECORDS_PER_DISK: u64 = 150_000;
@@ -79,28 +79,25 @@ struct Host {
     unwritten: Option<Vec<(ConnectionId, ToMaster)>>,
 }
 
-struct Disk {
-    id: NamespaceId,
-    mount: Mount,
-    copies: BTreeSet<ExtentGeneration>,
-}
-
 impl Ballast {
     /// Mounts disks that `records` will just fill.
     pub fn mount(cluster: &Cluster, records: u64, run_blocks: usize, least_disks: u64) -> Result<Self> {
         let count = records.div_ceil(RECORDS_PER_DISK).max(least_disks.min(records)) as usize;
         let each = records.div_ceil(count.max(1) as u64);
+        let (groups, hosts) = (cluster.groups()?, HOSTS.next_multiple_of(cluster.spec.groups));
         let start = |host: usize| {
-            let disks = (host..count).step_by(HOSTS).map(|number| Disk::new(number, each)).collect::<Result<_>>()?;
+            let line = groups.line(host % cluster.spec.groups);
+            let disks = (host..count).step_by(hosts).map(|number| disk(number, each)).collect::<Result<_>>()?;
             let host = Arc::new(Mutex::new(Host { disks, run_blocks, ..Host::default() }));
-            let (endpoint, hearer) = (Endpoint::new(&cluster.security(), Role::Tenant(TENANT.into()))?, host.clone());
+            let (endpoint, hearer) =
+                (Endpoint::new(&cluster.security().with_masters(&line), Role::Tenant(TENANT.into()))?, host.clone());
             let hear = move |links: &LinkSender, event| hearer.lock().hear(links, event);
-            let links = MasterLinks::start(endpoint, &cluster.addresses(), hear)?;
+            let links = MasterLinks::start(endpoint, &line.addresses, hear)?;
             let (beater, sender) = (Arc::downgrade(&host), links.sender().clone());
             thread::spawn(move || beat(&beater, &sender));
             Ok((host, links))
         };
-        Ok(Self { hosts: (0..count.min(HOSTS)).map(start).collect::<Result<_>>()?, disks: count })
+        Ok(Self { hosts: (0..count.min(hosts)).map(start).collect::<Result<_>>()?, disks: count })
     }
 
     /// Starts to save this many more records, as fast as they are taken, in place of any that were asked for before.
@@ -320,57 +317,8 @@ fn link_after(run: &Wanted) -> Link {
     Link { parent: Some(run.last_key()), depth, is_last: true }
 }
 
-impl Disk {
-    fn new(number: usize, records: u64) -> Result<Self> {
-        // Eviction keeps 4% free.
-        let length = (records * footprint(MEAN_BYTES) / 96 * 100).next_multiple_of(BLOCK_BYTES);
-        let geometry = Geometry { data: Extent { offset: BLOCK_BYTES, length }, max_extents: 8 * RECORDS_PER_DISK };
-        let host = format!("ballast-{}.invalid", number % HOSTS);
-        let disk = mount::Disk { address: format!("{host}:1").parse()?, host, geometry, write_budget: None };
-        let (instance, path) = (rand::random::<u128>().into(), number.to_string());
-        let mount = Mount {
-            instance,
-            replaces: None,
-            disk,
-            cluster: None,
-            seen: None,
-            newest: Default::default(),
-            erased_below: Default::default(),
-            path,
-            problems: Vec::new(),
-            rack: None,
-            release: kvkeep_protocol::Release::current(),
-        };
-        Ok(Self { id: rand::random::<u128>().into(), mount, copies: BTreeSet::new() })
-    }
-
-    fn says(&self, message: NodeMessage) -> ToMaster {
-        ToMaster::Node(self.id, message)
-    }
-
-    fn obey(&mut self, order: NodeOrder) -> Option<NodeMessage> {
-        match order {
-            NodeOrder::Fence { mark, mount, .. } => {
-                self.mount.replaces = Some(mount);
-                Some(NodeMessage::Fenced { epoch: mark.epoch, mount })
-            }
-            NodeOrder::SendReport { mount, from, page } => {
-                Some(mount::report::page(mount, from, page, self.copies.range(ExtentGeneration(from)..).copied()))
-            }
-            NodeOrder::ListRanges { token, ranges } => {
-                mount::report::listing(token, &ranges, |first| self.copies.range(first..).copied())
-            }
-            NodeOrder::Release(copies) => {
-                copies.0.iter().for_each(|copy| _ = self.copies.remove(copy));
-                None
-            }
-            NodeOrder::Describe { token, .. } => {
-                Some(NodeMessage::Described(Described { token, ..Described::default() }))
-            }
-            NodeOrder::Ping(ping) => Some(NodeMessage::Pong(ping)),
-            NodeOrder::Witness(mark) => Some(NodeMessage::Witnessed(mark)),
-            NodeOrder::Remount => Some(NodeMessage::Mount(self.mount.clone())),
-            _ => None,
-        }
-    }
+fn disk(number: usize, records: u64) -> Result<Disk> {
+    // Eviction keeps 4% free.
+    let length = records * footprint(MEAN_BYTES) / 96 * 100;
+    Disk::new(&format!("ballast-{}.invalid", number % HOSTS), number, length, 8 * RECORDS_PER_DISK)
 }

@@ -123,6 +123,7 @@ pub fn run(args: CrowdArgs) -> Result<()> {
 
 fn start(args: &CrowdArgs) -> Result<Fleet> {
     let shape = Shape {
+        groups: 1,
         records: args.records,
         ballast: 0,
         ballast_run: 1,

@@ -18,6 +18,7 @@ use kvkeep_protocol::{
     Epoch, MountGeneration, NamespaceId,
     admin::{self, AdminReply, AdminRequest, ClusterStatus, NamespaceState},
 };
+use kvkeep_telemetry::{GroupView, Overview};
 use tempfile::TempDir;
 
 use crate::{
@@ -41,6 +42,9 @@ pub struct Shape {
     pub ballast_run: u16,
     /// The fewest that it lies on.
     pub ballast_disks: u16,
+    /// They share the records, the ballast and the nodes. A failover strikes the first.
+    pub groups: usize,
+    /// In each group.
     pub masters: usize,
     pub nodes: usize,
     pub disks_per_node: usize,
@@ -72,7 +76,8 @@ pub struct Fleet {
     pub shape: Shape,
     /// Over all audits so far.
     pub findings: Findings,
-    admin: Admin,
+    /// One for each group.
+    admins: Vec<Admin>,
     /// The count of evictions at the last audit.
     evicted: u64,
     /// Objects that went with a forgotten disk since then.
@@ -95,7 +100,7 @@ impl Fleet {
 
     /// `prepare` may change each master before its first start. Masters can't all restart until a node has joined.
     pub fn start_with(shape: Shape, mut prepare: impl FnMut(&mut kvkeep_cluster::Process)) -> Result<Self> {
-        Worker::check_room(shape.clients, shape.masters + shape.nodes)?;
+        Worker::check_room(shape.clients, shape.groups * shape.masters + shape.nodes)?;
         let parent = shape.masters_dir.clone().unwrap_or_else(std::env::temp_dir);
         let masters_dir = fs::create_dir_all(&parent).and_then(|()| TempDir::with_prefix_in("kvkeep-", &parent));
         let masters_dir = masters_dir.with_context(|| format!("cannot make a directory in {}", parent.display()))?;
@@ -103,8 +108,9 @@ impl Fleet {
             (2 * (shape.records + shape.ballast * u64::from(shape.ballast_run))).min(2_000_000_000)
         } else {
             shape.records
-        };
+        } / shape.groups as u64;
         let mut cluster = Cluster::plan(Spec {
+            groups: shape.groups,
             masters: shape.masters,
             nodes: shape.nodes,
             disks_per_node: shape.disks_per_node,
@@ -126,7 +132,7 @@ impl Fleet {
             lenders: None,
             ballast: Ballast::mount(&cluster, shape.ballast, shape.ballast_run.into(), shape.ballast_disks.into())?,
             findings: Findings::default(),
-            admin: cluster.admin()?,
+            admins: (0..shape.groups).map(|group| cluster.admin_of(group)).collect::<Result<_>>()?,
             evicted: 0,
             forgotten: 0,
             mounts: BTreeMap::new(),
@@ -164,14 +170,15 @@ impl Fleet {
             |status: &ClusterStatus| status.namespaces.iter().find(|held| held.id == id).map(|held| held.objects);
         let objects = held(&self.status()?).unwrap_or(0);
         self.forgotten += objects;
-        self.admin.request(AdminRequest::Forget(id), PATIENCE)?;
+        let group = self.cluster.statuses()?.iter().position(|status| held(status).is_some()).unwrap_or(0);
+        self.admins[group].request(AdminRequest::Forget(id), PATIENCE)?;
         self.wait_for("the disk to be forgotten", |status| held(status).is_none())?;
         Ok(objects)
     }
 
     pub fn hand_over(&mut self, to: usize) -> Result<()> {
         let request = AdminRequest::HandOver(Some(self.cluster.masters[to].address.clone()));
-        Ok(self.admin.request(request, PATIENCE).map(drop)?)
+        Ok(self.admins[0].request(request, PATIENCE).map(drop)?)
     }
 
     pub fn wait(&mut self, what: &str, mut done: impl FnMut(&mut Self) -> Result<bool>) -> Result<()> {
@@ -190,8 +197,12 @@ impl Fleet {
         let mut found = None;
         self.wait(what, |fleet| {
             // Briefly, since the primary that it asks may be frozen.
-            if let Ok(AdminReply::Status(status)) = fleet.admin.request(AdminRequest::Status, 10 * POLL) {
-                found = Some(*status).filter(|status| status.primary.is_some() && met(status));
+            let ask = |admin: &mut Admin| match admin.request(AdminRequest::Status, 10 * POLL) {
+                Ok(AdminReply::Status(status)) if status.primary.is_some() => Some(*status),
+                _ => None,
+            };
+            if let Some(statuses) = fleet.admins.iter_mut().map(ask).collect() {
+                found = Some(fleet.sum(statuses)?).filter(&met);
             }
             Ok(found.is_some())
         })?;
@@ -222,8 +233,9 @@ impl Fleet {
 
     /// Waits until every running master votes, and has applied what the primary had when this was called.
     pub fn wait_caught_up(&mut self) -> Result<()> {
-        let position = self.status()?.position;
+        let positions = Vec::from_iter(self.statuses()?.iter().map(|status| status.position));
         for master in 0..self.cluster.masters.len() {
+            let position = positions[self.cluster.masters[master].group];
             let address = self.cluster.masters[master].address.clone();
             let votes = |status: &ClusterStatus| {
                 let seen = status.masters.iter().find(|seen| seen.address == address);
@@ -239,12 +251,27 @@ impl Fleet {
         Ok(())
     }
 
+    /// Of all groups together. Its primary and epoch are the first's.
     pub fn status(&mut self) -> Result<ClusterStatus> {
-        Ok(self.admin.status(PATIENCE)?)
+        self.statuses().and_then(|statuses| self.sum(statuses))
+    }
+
+    fn statuses(&mut self) -> Result<Vec<ClusterStatus>> {
+        self.admins.iter_mut().map(|admin| Ok(admin.status(PATIENCE)?)).collect()
+    }
+
+    fn sum(&self, mut statuses: Vec<ClusterStatus>) -> Result<ClusterStatus> {
+        if statuses.len() == 1 {
+            return Ok(statuses.remove(0));
+        }
+        let list = self.cluster.groups()?;
+        let view = |(number, status)| GroupView { number, line: list.line(number), status, trouble: None };
+        Ok(Overview::new(&list, statuses.into_iter().enumerate().map(view).collect()).whole)
     }
 
     fn status_at(&mut self, master: usize) -> Result<ClusterStatus> {
-        match self.admin.request_at(&self.cluster.masters[master].address, AdminRequest::Status, PATIENCE)? {
+        let Process { address, group, .. } = &self.cluster.masters[master];
+        match self.admins[*group].request_at(address, AdminRequest::Status, PATIENCE)? {
             AdminReply::Status(status) => Ok(*status),
             other => bail!("a master gave {other:?} for its status"),
         }
@@ -259,7 +286,7 @@ impl Fleet {
 
     /// Reads a dump and throws it away.
     pub fn dump(&mut self) -> Result<()> {
-        Ok(self.admin.stream(AdminRequest::Dump, PATIENCE, drop).map(drop)?)
+        self.admins.iter_mut().try_for_each(|admin| Ok(admin.stream(AdminRequest::Dump, PATIENCE, drop).map(drop)?))
     }
 
     /// Checks every acknowledged key, and with `read` its bytes. No traffic may be under way, and every disk with

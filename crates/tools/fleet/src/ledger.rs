@@ -13,7 +13,7 @@ const BODY_BYTES: usize = 512;
 const PACKED_BODY_BYTES: usize = 64;
 /// Set in the last byte of a conversation's keys.
 const PACKED: u8 = 0x80;
-const MAGIC: [u8; 16] = *b"kvkeep ledger 2\n";
+const MAGIC: [u8; 16] = *b"kvkeep ledger 3\n";
 
 pub type Key = [u8; 9];
 
@@ -22,6 +22,8 @@ pub struct Ledger {
     pub names: Names,
     /// For each save, a bit for each block that was acknowledged and has not been found missing since.
     pub stored: Vec<u32>,
+    /// For each save, the group that it went to.
+    pub groups: Vec<u8>,
     /// The saves of whole prefixes, in the order that they were acknowledged.
     pub prefixes: Vec<u32>,
     /// For each save that continues a conversation, the one before it.
@@ -89,6 +91,7 @@ impl Ledger {
     pub fn begin_save(&mut self) -> u32 {
         let save = self.stored.len() as u32;
         self.stored.push(0);
+        self.groups.push(0);
         self.parents.extend(self.unfinished.pop().map(|parent| (save, parent)));
         save
     }

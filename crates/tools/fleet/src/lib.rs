@@ -10,7 +10,9 @@ mod ledger;
 mod phases;
 mod remote;
 mod report;
+mod saves;
 mod steps;
+mod stub_disk;
 mod tally;
 mod traffic;
 mod worker;
@@ -58,7 +60,10 @@ pub struct Args {
     /// Before the cold phase, put ballast until a snapshot is due, so that the start replays the most log that it can.
     #[arg(long, requires = "ballast")]
     longest_log: bool,
-    /// With one, the phases that need a standby are skipped.
+    /// Groups of masters, which share the records and the nodes. Clients choose among them, and a failover strikes the first.
+    #[arg(long, default_value_t = 1, value_parser = groups())]
+    groups: usize,
+    /// In each group. With one, the phases that need a standby are skipped.
     #[arg(long, default_value_t = 3, value_parser = PossibleValuesParser::new(["1", "3", "5", "7", "9"]).try_map(|count| count.parse::<usize>()))]
     masters: usize,
     /// Each is a process.
@@ -111,10 +116,16 @@ enum Remote {
     Merge(remote::MergeArgs),
     /// Take masters with few cores through overloads and failovers, under thousands of clients
     Crowd(crowd::CrowdArgs),
+    /// Time the masters' own limit on evicting saves, and their cold start, with stand-ins for the nodes and the workers
+    Saves(saves::SavesArgs),
 }
 
 fn count() -> RangedU64ValueParser<usize> {
     RangedU64ValueParser::new().range(1..=100_000)
+}
+
+fn groups() -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(1..=kvkeep_protocol::MAX_GROUPS as u64)
 }
 
 fn rate(text: &str) -> Result<f64, &'static str> {
@@ -127,6 +138,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         Some(Remote::Load(args)) => return remote::load(*args),
         Some(Remote::Merge(args)) => return remote::merge(args),
         Some(Remote::Crowd(args)) => return crowd::run(args),
+        Some(Remote::Saves(args)) => return saves::run(&args),
         None => {}
     }
     anyhow::ensure!((1e-4..=100.0).contains(&args.load), "--load must be from 0.0001 to 100");
@@ -134,6 +146,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let mut report = Report::new(args.json);
     report.say(&format!("masters: {masters}, nodes: {nodes} of {disks} disks, clients: {clients}"))?;
     report.set("masters", masters)?;
+    report.set("groups", args.groups)?;
     report.set("tls", !args.plaintext)?;
     // With ballast, the disks are a little too small for the records.
     let each = records / (nodes * disks) as u64 * if args.ballast > 0 { 3 } else { 4 } / 4;
@@ -142,6 +155,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         ballast: args.ballast,
         ballast_run: args.ballast_run,
         ballast_disks: args.ballast_disks,
+        groups: args.groups,
         masters,
         nodes,
         disks_per_node: disks,

@@ -168,7 +168,7 @@ impl<'a> Run<'a> {
         for master in &self.fleet.cluster.masters {
             resident = resident.max(Resources::of(master)?.resident_bytes);
         }
-        let bytes = resident as f64 / objects.max(1) as f64;
+        let bytes = resident as f64 * self.args.groups as f64 / objects.max(1) as f64;
         self.bytes_per_record = self.bytes_per_record.max(bytes);
         let findings = self.fleet.audit(read)?;
         Ok(self.report.say(&format!("  audited {objects} objects at {bytes:.0} bytes each: {findings:?}"))?)
@@ -484,7 +484,7 @@ impl<'a> Run<'a> {
 }
 
 /// The name of each of a process's threads, and how long it has run for.
-fn thread_seconds(pid: u32) -> Result<BTreeMap<std::ffi::OsString, (String, f64)>> {
+pub fn thread_seconds(pid: u32) -> Result<BTreeMap<std::ffi::OsString, (String, f64)>> {
     let read = |task: fs::DirEntry| {
         let [name, stat] = ["comm", "schedstat"].map(|file| fs::read_to_string(task.path().join(file)).ok());
         let nanoseconds: f64 = stat?.split(' ').next()?.parse().ok()?;

@@ -123,8 +123,8 @@ const LATEST_START_S: u64 = 86_400;
 pub fn load(args: LoadArgs) -> Result<()> {
     ensure!((0.0..=1.0).contains(&args.lone), "--lone must be from 0 to 1");
     ensure!(args.listen.is_none() || args.clients == 1, "--listen needs --clients 1");
-    let masters = kvkeep_net::cluster_file::resolve(&args.masters)?.only()?.clone();
-    Worker::check_room(args.clients, masters.addresses.len())?;
+    let masters = kvkeep_net::cluster_file::resolve(&args.masters)?;
+    Worker::check_room(args.clients, masters.lines().iter().map(|line| line.addresses.len()).sum())?;
     let config = |client| Config {
         timeout: args.timeout,
         credentials: args.credentials.clone(),
@@ -133,7 +133,7 @@ pub fn load(args: LoadArgs) -> Result<()> {
             listen: args.listen.clone(),
             ..Disk::new(dir.join(format!("{}-{client}.disk", args.worker)), args.lend_size)
         }),
-        ..Config::from_list(masters.clone().into(), &args.tenant)
+        ..Config::from_list(masters.clone(), &args.tenant)
     };
     let ledger = Ledger::read(&args.ledger, Names { worker: args.worker, turns: args.turns })?;
     let mut worker = Worker::new((0..args.clients).map(config).collect(), ledger)?;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use kvkeep::{Client, Completion, Operation, Status};
+use kvkeep::{Choice, Client, Completion, Operation, Status};
 use kvkeep_cluster::MARKER;
 use parking_lot::Mutex;
 
@@ -214,42 +214,82 @@ impl Shared {
         } else {
             (ledger.pick(self.working_set, rand::random())?, rand::random_range(0..=PREFIX - blocks))
         };
-        let chain = ledger.chain(save);
+        let (chain, group) = (ledger.chain(save), ledger.groups[save as usize].into());
         drop(ledger);
         let saves = if stream.lone || stream.kind == Kind::Put { &chain[..1] } else { &chain };
         let keys_of = |&save| (head..head + blocks).map(move |depth| self.names.key(save, depth));
         let keys = Vec::from_iter(saves.iter().rev().flat_map(keys_of));
         let call = Call { stream: at, thread, due, save, keys };
         in_flight.fetch_add(1, Relaxed);
-        let Some(time_left) = client.timeout().checked_sub(due.elapsed()) else {
-            self.ended(&call, &[], &[]);
+        // A lone key is no prompt, so it is read where it is known to be.
+        if client.groups().len() == 1 || stream.lone && stream.kind != Kind::Put {
+            self.make(&client.in_group(group), call, &chain, None);
             return Some(());
-        };
-        let keys = &call.keys;
-        let bodies = || keys.iter().map(|key| ledger::body(key).to_vec(ledger::size(key)));
+        }
+        let prompt = if stream.lone { call.keys.clone() } else { self.keys_of(&chain) };
+        let (shared, chooser) = (self.clone(), client.clone());
+        self.submit(client, call, Operation::choose(&prompt), move |call, Completion { chosen, .. }| {
+            let Choice { source, target, held, .. } = chooser.choice(chosen);
+            if shared.streams[call.stream].0.kind == Kind::Put {
+                shared.ledger.lock().groups[call.save as usize] = target.group() as u8;
+                shared.make(&target, call, &chain, held);
+            } else {
+                shared.make(&source, call, &chain, None);
+            }
+        });
+        Some(())
+    }
+
+    /// `chain` has a conversation's saves, last first.
+    fn keys_of(&self, chain: &[u32]) -> Vec<Key> {
+        chain.iter().rev().flat_map(|&save| (0..PREFIX).map(move |depth| self.names.key(save, depth))).collect()
+    }
+
+    /// A put also saves the part of its `chain` that lies past the blocks which its group is known to have `held`.
+    fn make(self: &Arc<Self>, client: &Client, call: Call, chain: &[u32], held: Option<usize>) {
+        let (stream, keys, earlier) = (self.streams[call.stream].0, &call.keys, (chain.len() - 1) * PREFIX);
+        let bodies = |keys: &[Key]| Vec::from_iter(keys.iter().map(|key| ledger::body(key).to_vec(ledger::size(key))));
         let buffers = || keys.iter().map(|key| vec![MARKER; ledger::size(key)]);
-        let operation = match (stream.kind, stream.lone) {
-            (Kind::Lookup, true) => Operation::locate(keys[0]),
-            (Kind::Lookup, false) => Operation::match_prefix(keys),
-            (Kind::Get, true) => Operation::get_many_into(keys, buffers()),
-            (Kind::Get, false) => Operation::load_prefix(keys, buffers()),
-            (Kind::Put, true) => Operation::put_many(keys, bodies()),
-            (Kind::Put, false) => {
+        let operation = match (stream.kind, stream.lone, held.filter(|&held| held < earlier)) {
+            (Kind::Lookup, true, _) => Operation::locate(keys[0]),
+            (Kind::Lookup, false, _) => Operation::match_prefix(keys),
+            (Kind::Get, true, _) => Operation::get_many_into(keys, buffers()),
+            (Kind::Get, false, _) => Operation::load_prefix(keys, buffers()),
+            (Kind::Put, true, _) => Operation::put_many(keys, bodies(keys)),
+            (Kind::Put, false, Some(held)) => {
+                let whole = self.keys_of(chain);
+                Operation::save_prefix(&whole, bodies(&whole[held..]))
+            }
+            (Kind::Put, false, None) => {
                 let parent = chain.get(1).map(|&parent| self.names.key(parent, PREFIX - 1));
-                let skipped = ((chain.len() - 1) * PREFIX).saturating_sub(1);
-                Operation::save_prefix_skipping(skipped, &[parent.as_slice(), keys].concat(), bodies())
+                let keys_from_parent = [parent.as_slice(), keys].concat();
+                Operation::save_prefix_skipping(earlier.saturating_sub(1), &keys_from_parent, bodies(keys))
             }
         };
         let shared = self.clone();
-        let on_done = move |Completion { answers, buffers, .. }| {
+        self.submit(client, call, operation, move |call, Completion { answers, buffers, .. }| {
             let answers = answers.map_err(|error| shared.fail(error)).unwrap_or_default();
-            shared.ended(&call, &Vec::from_iter(answers.iter().map(|answer| answer.status)), &buffers);
+            let own = &answers[answers.len().saturating_sub(call.keys.len())..];
+            shared.ended(&call, &Vec::from_iter(own.iter().map(|answer| answer.status)), &buffers);
+        });
+    }
+
+    /// Within what is left of the call's time.
+    fn submit(
+        &self,
+        client: &Client,
+        call: Call,
+        operation: Operation<'static>,
+        then: impl FnOnce(Call, Completion) + Send + 'static,
+    ) {
+        let Some(time_left) = client.timeout().checked_sub(call.due.elapsed()) else {
+            return self.ended(&call, &[], &[]);
         };
-        if let Err(error) = client.with_timeout(time_left).submit(operation, on_done) {
+        let in_flight = &self.streams[call.stream].1;
+        if let Err(error) = client.with_timeout(time_left).submit(operation, move |ended| then(call, ended)) {
             self.fail(error);
             in_flight.fetch_sub(1, Relaxed);
         }
-        Some(())
     }
 
     fn fail(&self, error: kvkeep::Error) {

@@ -93,7 +93,8 @@ impl Worker {
 
     /// Waits until every client has reached the masters.
     pub fn wait_connected(&self) -> Result<()> {
-        self.clients.par_iter().try_for_each(|client| {
+        let in_each_group = |client: &Client| Vec::from_iter(client.groups().into_iter().map(|it| client.in_group(it)));
+        self.clients.par_iter().flat_map_iter(in_each_group).try_for_each(|client| {
             let answers = client.with_timeout(PATIENCE).run(Operation::exists(&["never saved"]))?.answers?;
             ensure!(answers[0].status == Status::Miss, "no primary answered within {PATIENCE:?}");
             Ok(())
@@ -103,12 +104,17 @@ impl Worker {
     /// Has every client read one block from each node that holds this worker's newest prefixes. A fleet's clients have long
     /// been connected, and hundreds on one machine can't all dial every node in their first seconds of traffic.
     pub fn connect_to_nodes(&self) -> Result<()> {
-        let Ledger { names, prefixes, .. } = &*self.ledger.lock();
+        self.clients[0].groups().into_iter().try_for_each(|group| self.connect_to_nodes_of(group))
+    }
+
+    fn connect_to_nodes_of(&self, group: usize) -> Result<()> {
+        let Ledger { names, prefixes, groups, .. } = &*self.ledger.lock();
         let mut key_on_node = BTreeMap::new();
         let any_block = |&save: &u32| names.key(save, rand::random_range(0..PREFIX));
-        let sample = Vec::from_iter(prefixes.iter().rev().cycle().take(SAMPLED_BLOCKS).map(any_block));
+        let own = prefixes.iter().rev().filter(|&&save| usize::from(groups[save as usize]) == group);
+        let sample = Vec::from_iter(own.cycle().take(SAMPLED_BLOCKS).map(any_block));
         for keys in sample.chunks(256) {
-            let found = self.clients[0].run(Operation::locate_prefix(keys))?.prefix;
+            let found = self.clients[0].in_group(group).run(Operation::locate_prefix(keys))?.prefix;
             for (location, key) in found.locations().iter().zip(keys) {
                 key_on_node.entry(location.copies[0].address.clone()).or_insert(*key);
             }
@@ -118,6 +124,7 @@ impl Worker {
             keys.shuffle(&mut rand::rng());
             for keys in keys.chunks(DIALS_AT_ONCE) {
                 client
+                    .in_group(group)
                     .run(Operation::get_many_into(keys, keys.iter().map(|key| vec![MARKER; ledger::size(key)])))?
                     .answers?;
             }
@@ -133,7 +140,8 @@ impl Worker {
         for last in (0..SAMPLED_LOADS).filter_map(|_| ledger.pick(self.working_set, rand::random())) {
             let keys_of = |save| (0..PREFIX).map(move |depth| names.key(save, depth));
             let keys = Vec::from_iter(ledger.chain(last).into_iter().rev().flat_map(keys_of));
-            let found = self.clients[0].run(Operation::locate_prefix(&keys))?.prefix;
+            let client = self.clients[0].in_group(ledger.groups[last as usize].into());
+            let found = client.run(Operation::locate_prefix(&keys))?.prefix;
             nodes += BTreeSet::from_iter(found.locations().iter().map(|location| &location.copies[0].address)).len();
         }
         Ok(nodes as f64 / SAMPLED_LOADS as f64)
@@ -170,17 +178,24 @@ impl Worker {
     /// A slow sync hides a disk for a moment, so unavailable keys get one call's timeout, in all, to come back.
     /// A key that misses on any try is missing.
     pub fn check(&self, read: bool) -> Result<Checked> {
-        let Ledger { names, stored, .. } = &mut *self.ledger.lock();
+        let groups = BTreeSet::from_iter(self.ledger.lock().groups.iter().copied());
+        groups.into_iter().try_fold(Checked::default(), |sum, group| Ok(sum.plus(self.check_group(group, read)?)))
+    }
+
+    /// The saves that went to this group.
+    fn check_group(&self, group: u8, read: bool) -> Result<Checked> {
+        let Ledger { names, stored, groups, .. } = &mut *self.ledger.lock();
         let first_unavailable = OnceLock::new();
         let check = |(number, saves): (usize, &mut [u32])| {
             let blocks = (0..saves.len() * PREFIX).filter(|at| saves[at / PREFIX] >> (at % PREFIX) & 1 == 1);
+            let blocks = blocks.filter(|at| groups[number * CHECKED_SAVES + at / PREFIX] == group);
             let key = |at: usize| names.key((number * CHECKED_SAVES + at / PREFIX) as u32, at % PREFIX);
             let (blocks, keys): (Vec<_>, Vec<_>) = blocks.map(|at| (at, key(at))).unzip();
             let operation = || match read {
                 true => Operation::get_many_into(&keys, keys.iter().map(|key| vec![MARKER; ledger::size(key)])),
                 false => Operation::exists(&keys),
             };
-            let client = &self.clients[number % self.clients.len()];
+            let client = self.clients[number % self.clients.len()].in_group(group.into());
             let mut checked = Checked { keys: keys.len() as u64, ..Checked::default() };
             let mut has_missed = vec![false; keys.len()];
             let answers = loop {

@@ -62,7 +62,7 @@ pub struct Args {
     /// Measure this running cluster instead. CPU time then covers only the clients.
     #[arg(long, value_name = "[NAME@]HOST:PORT,...", conflicts_with_all = ["dir", "nodes", "ram_cache"])]
     #[arg(conflicts_with_all = Deployment::NEED_OWN_CLUSTER)]
-    masters: Vec<kvkeep::MasterList>,
+    masters: Vec<kvkeep_protocol::GroupList>,
     /// The deadline of one batch.
     #[arg(long, value_parser = parse_duration, default_value = "30s")]
     timeout: Duration,

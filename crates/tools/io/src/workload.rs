@@ -50,7 +50,10 @@ impl<'a> Workload<'a> {
             Some(cluster) => cluster.client_config(&args.tenant),
             None => Config {
                 credentials: args.security.credentials.clone(),
-                ..Config::from_list(kvkeep::MasterList::join(&args.masters)?.into(), &args.tenant)
+                ..Config::from_list(
+                    kvkeep_protocol::GroupList::join(&args.masters)?.only()?.clone().into(),
+                    &args.tenant,
+                )
             },
         };
         let config = Config { timeout: args.timeout, ..config };

@@ -142,6 +142,11 @@ pub struct Args {
     /// Skip the second pass, which replays the same traffic without the fault
     #[arg(long, requires = "fault", help_heading = OWN_CLUSTER)]
     pub no_control: bool,
+    /// Groups of masters, among which the nodes are shared. A fault that strikes a primary strikes the first group's
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..=kvkeep_protocol::MAX_GROUPS as i64))]
+    #[arg(conflicts_with_all = ["masters", "peer"], help_heading = OWN_CLUSTER)]
+    pub groups: u16,
+    /// In each group
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..=9))]
     #[arg(conflicts_with = "masters", help_heading = OWN_CLUSTER)]
     pub master_count: u16,

@@ -122,21 +122,23 @@ impl<'a> Replay<'a> {
             }
         }
         outcome.time_for_hits = Duration::from_secs_f64(outcome.hit_bytes as f64 / self.args.on_time_rate as f64);
-        loan.give_back(hits);
+        // A prompt that moves to another group is saved from where that group's part of it ends.
+        let first = loaded.held.map_or(hits, |held| held.min(hits));
+        loan.give_back(first);
 
         let mut buffers = loan.buffers();
-        let unsaved: usize = sizes[hits..].iter().sum();
+        let unsaved: usize = sizes[first..].iter().sum();
         let already_saving = self.saving_bytes.fetch_add(unsaved, Relaxed);
         if already_saving > 0 && already_saving + unsaved > self.pool.limit() / 2 {
             outcome.shed_blocks = buffers.len() as u64;
         } else if unsaved > 0 {
-            let missed = values().skip(hits).zip(&mut buffers);
+            let missed = values().skip(hits).zip(&mut buffers[hits - first..]);
             counting_cpu(&mut harness_cpu, || missed.for_each(|(value, buffer)| self.bodies.fill(value, buffer)));
-            self.driver.sleep_until(outcome.load_ended + self.args.time_to_compute(unsaved));
+            self.driver.sleep_until(outcome.load_ended + self.args.time_to_compute(sizes[hits..].iter().sum()));
             outcome.save_began = self.driver.now();
-            let statuses = store.save(&keys, &buffers)?;
+            let statuses = store.save(loaded.target, &keys, &buffers)?;
             outcome.save_ended = self.driver.now();
-            for (status, &size) in statuses.into_iter().zip(&sizes[hits..]) {
+            for (status, &size) in statuses.into_iter().zip(&sizes[first..]) {
                 let saved = u64::from(status == Status::Saved);
                 outcome.saved_blocks += saved;
                 outcome.saved_bytes += saved * size as u64;

@@ -124,7 +124,7 @@ impl Store for Remote {
         Ok(Loaded::ending_now(done.len(), hits, hits < done.len()))
     }
 
-    fn save(&self, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>> {
+    fn save(&self, _: usize, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>> {
         let done = self.call("save", keys, buffers, None)?;
         Ok(done.into_iter().map(|saved| if saved { Status::Saved } else { Status::Unavailable }).collect())
     }

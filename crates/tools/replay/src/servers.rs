@@ -21,14 +21,14 @@ pub struct Servers {
 }
 
 impl Servers {
-    pub fn since(before: &ClusterStatus, cluster: &Cluster) -> anyhow::Result<Self> {
-        let after = cluster.wait_for("a primary", |_| true)?;
+    pub fn since(before: &[ClusterStatus], cluster: &Cluster) -> anyhow::Result<Self> {
+        let after = cluster.statuses()?;
         let peak = |processes: &[Process]| {
             processes.iter().filter_map(|process| Some(Resources::of(process).ok()?.peak_bytes)).max().unwrap_or(0)
         };
         Ok(Self {
-            failovers: u64::from(after.epoch.0 - before.epoch.0),
-            copies_made: after.totals.copied,
+            failovers: after.iter().zip(before).map(|(after, before)| u64::from(after.epoch.0 - before.epoch.0)).sum(),
+            copies_made: after.iter().map(|status| status.totals.copied).sum(),
             peak_node_memory: peak(&cluster.nodes),
             peak_master_memory: peak(&cluster.masters),
             device_read_bytes: cluster.nodes.iter().filter_map(|node| device_read_bytes(node).ok()).sum(),

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use kvkeep::{Answer, Client, Completion, Error, Operation, Origin, PutOptions, Status, Waits};
+use kvkeep::{Answer, Choice, Client, Completion, Error, Operation, Origin, PutOptions, Status, Waits};
 use kvkeep_cluster::Worker;
 
 use crate::{Args, Key, victim::Victim};
@@ -30,6 +30,9 @@ pub struct Loaded {
     /// Of each hit, if the store says.
     pub origins: Vec<Origin>,
     pub waits: Waits,
+    /// The group to save the prompt in, and how many leading blocks it has, if there are several.
+    pub target: usize,
+    pub held: Option<usize>,
 }
 
 impl Loaded {
@@ -42,6 +45,8 @@ impl Loaded {
             needed_victim: false,
             origins: Vec::new(),
             waits: Waits::default(),
+            target: 0,
+            held: None,
         }
     }
 }
@@ -51,7 +56,7 @@ pub trait Store: Sync {
     fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]], recompute_rate: Option<NonZeroU64>) -> Result<Loaded>;
 
     /// The buffers are the last blocks of the chain.
-    fn save(&self, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>>;
+    fn save(&self, group: usize, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>>;
 
     /// As if its process had been killed. Calls under way then load and save nothing more.
     fn close(&self) -> Result<()> {
@@ -108,7 +113,11 @@ fn stream(client: &Client, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Lo
 
 impl Store for Kvkeep {
     fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]], recompute_rate: Option<NonZeroU64>) -> Result<Loaded> {
-        let client = self.worker.client()?;
+        let worker = self.worker.client()?;
+        let Choice { source: client, target, held: in_target, .. } = match worker.choose(keys) {
+            Err(Error::Closed) => return Ok(Loaded::ending_now(0, 0, true)),
+            choice => choice?,
+        };
         let held = self.victim.as_ref().map_or_else(Vec::new, |victim| victim.is_known_to_hold(keys));
         let loaded = match stream(&client.with_recompute_rate(recompute_rate), keys, buffers) {
             Err(Error::Closed) => Loaded::ending_now(0, 0, true),
@@ -117,11 +126,11 @@ impl Store for Kvkeep {
         let Loaded { hits, cut_short, .. } = loaded;
         let served = self.victim.as_ref().map(|victim| victim.served(&client, keys, hits)).transpose()?;
         let needed_victim = served.is_some_and(|served| served || cut_short || held.get(hits) == Some(&true));
-        Ok(Loaded { needed_victim, ..loaded })
+        Ok(Loaded { needed_victim, target: target.group(), held: in_target, ..loaded })
     }
 
-    fn save(&self, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>> {
-        match self.worker.client()?.save_prefix(keys, buffers.iter().map(|buffer| &buffer[..])) {
+    fn save(&self, group: usize, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>> {
+        match self.worker.client()?.in_group(group).save_prefix(keys, buffers.iter().map(|buffer| &buffer[..])) {
             Err(Error::Closed) => Ok(vec![Status::Unavailable; buffers.len()]),
             answers => Ok(answers?.iter().map(|answer| answer.status).collect()),
         }
