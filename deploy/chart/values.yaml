@@ -25,6 +25,10 @@ rackLabel: topology.kubernetes.io/zone
 guardRollouts: true
 # The id of a cluster that is lost for good. With empty masters, this makes its successor, and every disk is emptied.
 succeeds: ""
+# An entry for each group of masters after the first, which has the values below. Entries are only ever added at the end.
+# One may override `master`, `node` and `witness`, and may have its own `succeeds`. With `state: retired` workers leave the group,
+# once it keeps and pins nothing. With `state: removed` its servers are deleted, whatever it holds.
+moreGroups: []
 
 master:
   # 1, 3 or 5. Run `kvkeep masters add` after raising it, and `kvkeep masters remove` before lowering it.

@@ -231,8 +231,9 @@ impl Groups {
     }
 }
 
-/// Gives a group whose line is pending its shares, and has every group log it. The quotas of a `backup` count if the cache has none.
-pub fn enlist(reach: &Reach, list: GroupList, group: usize, backup: Option<Vec<Quota>>) -> anyhow::Result<()> {
+/// Gives a group whose line is pending its shares, and has every group log it. The quotas of a `backup` count if the cache
+/// has none, and it says whether they did.
+pub fn enlist(reach: &Reach, list: GroupList, group: usize, backup: Option<Vec<Quota>>) -> anyhow::Result<bool> {
     let id = list.line(group).id;
     let mut groups = Groups::ask(reach, list, |number, line| number == group || line.is_live())?;
     // Two groups may be lost at once, and neither's successor can then wait for the other.
@@ -244,12 +245,13 @@ pub fn enlist(reach: &Reach, list: GroupList, group: usize, backup: Option<Vec<Q
     }
     groups.require_agreement()?;
     let mut quotas = groups.quotas();
+    let takes_backup = backup.is_some() && quotas.is_empty();
     match backup {
-        Some(backup) if quotas.is_empty() => quotas = backup,
+        Some(backup) if takes_backup => quotas = backup,
         Some(_) => output::note("The cache has quotas already, so the backup's were not taken."),
         None => {}
     }
     groups.bring_in_step(&quotas)?;
     groups.note_silent();
-    Ok(())
+    Ok(takes_backup)
 }

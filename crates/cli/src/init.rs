@@ -27,7 +27,7 @@ use crate::{
     backup::{self, Quota},
     exit::Failure,
     groups::{self, Groups},
-    operator::{Operator, OperatorArgs, explain},
+    operator::{Operator, OperatorArgs, check_group, explain},
     output,
 };
 
@@ -65,8 +65,14 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let file = args.cluster_file.clone().map(Place::file).transpose()?;
-    let place = file.or(args.config_map.clone().map(Place::ConfigMap)).unwrap_or(Place::Nowhere);
-    let (masters, record) = choose_line(&args, place)?;
+    let place = file.or(args.config_map.clone().map(Place::ConfigMap));
+    let given = args.operator.connect.groups()?;
+    let several = Some(given.clone().without_file()).filter(|it| it.lines().len() > 1);
+    ensure!(
+        place.is_some() || !args.add_group && (several.is_none() || args.succeeds.is_none()),
+        "with several groups, give --cluster-file, so that the new line is recorded"
+    );
+    let (masters, record) = choose_line(&args, &given, place.unwrap_or(Place::Nowhere(several)))?;
     let mut quotas = args.from.as_deref().map(backup::read_quotas).transpose()?;
     let Found { cluster, was_ordered, is_in_use } = find_or_make(&args, &masters, &record)?;
     if let Some(old) = args.succeeds.filter(|&old| !cluster.succeeds(old)) {
@@ -90,17 +96,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         || record.finished != Some(cluster) && !is_in_use && !is_of_an_earlier_release(&mut operator);
     let lines = record.write(&MasterList { is_pending: is_unfinished, ..line.clone() })?;
     let is_one_of_several = lines.lines().len() > 1;
-    let has_set_quotas = match quotas.take_if(|_| !is_one_of_several) {
+    let mut has_set_quotas = match quotas.take_if(|_| !is_one_of_several) {
         Some(quotas) => set_quotas(&mut operator, quotas, is_unfinished)?,
         None => false,
     };
     if !is_unfinished && is_one_of_several && (quotas.is_some() || operator.status()?.noted_groups.is_empty()) {
-        groups::enlist(&reach, lines.clone(), record.group, quotas.take())?;
+        has_set_quotas = groups::enlist(&reach, lines, record.group, quotas.take())?;
     }
     if !is_unfinished {
         let done = match record.place {
             _ if has_set_quotas => "it was only given the quotas".into(),
-            Place::Nowhere => "nothing was changed".into(),
+            Place::Nowhere(_) => "nothing was changed".into(),
             place => format!("only its id was recorded in {place}"),
         };
         return Ok(output::line(format_args!("cluster {cluster} exists already, so {done}"))?);
@@ -108,7 +114,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     await_witnesses(&mut operator, cluster)?;
     if is_one_of_several {
         await_disks(&mut operator)?;
-        groups::enlist(&reach, record.place.read()?.unwrap_or(lines), record.group, quotas)?;
+        groups::enlist(&reach, record.write(&MasterList { is_pending: true, ..line.clone() })?, record.group, quotas)?;
     }
     record.write(&line)?;
     if let Some(old) = args.succeeds {
@@ -122,10 +128,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// The masters to ask, and the line that is theirs or is to be. A rerun finds its line by an address.
-fn choose_line(args: &Args, place: Place) -> anyhow::Result<(MasterList, Record)> {
-    let (given, known) = (args.operator.connect.groups()?, place.read()?);
-    let listed = (given.lines().len() > 1).then(|| args.operator.one_of(&given)).transpose()?;
-    let masters = given.line(listed.unwrap_or(0));
+fn choose_line(args: &Args, given: &GroupList, place: Place) -> anyhow::Result<(MasterList, Record)> {
+    let known = await_turn(args, &place)?;
+    let listed = match (given.lines().len(), args.operator.group, args.succeeds) {
+        (1, ..) => 0,
+        (_, Some(group), _) => check_group(given, group)?,
+        (_, None, old) => old.and_then(|old| given.group_of(old)).unwrap_or(0),
+    };
+    let masters = given.line(listed);
     let lines = known.clone().unwrap_or_default();
     let shares_an_address = |line: &MasterList| line.addresses.iter().any(|it| masters.addresses.contains(it));
     let own = args.succeeds.and_then(|old| lines.group_of(old));
@@ -149,9 +159,28 @@ fn choose_line(args: &Args, place: Place) -> anyhow::Result<(MasterList, Record)
     Ok((masters, Record::new(place, group, &lines.line(group), args.succeeds)))
 }
 
+/// The lines, once it is the turn of the group that is to be added. So all of a new cache's groups can be started at once.
+fn await_turn(args: &Args, place: &Place) -> anyhow::Result<Option<GroupList>> {
+    let deadline = Instant::now() + args.operator.timeout;
+    loop {
+        let known = place.read()?;
+        let is_ready = |group| {
+            let lines = known.as_ref().map_or(&[][..], GroupList::lines);
+            lines.len() > group || lines.len() == group && lines.iter().all(|line| !line.is_pending)
+        };
+        if args.operator.group.filter(|_| args.add_group).is_none_or(is_ready) || Instant::now() >= deadline {
+            return Ok(known);
+        }
+        thread::sleep(NODES_SPEAK_WITHIN);
+    }
+}
+
 /// Before anything is changed.
 fn check_may_grow(args: &Args, lines: GroupList) -> anyhow::Result<()> {
     ensure!(lines.lines().len() < MAX_GROUPS, "the cluster file has {MAX_GROUPS} lines, which is the most");
+    if let Some(pending) = lines.lines().iter().position(|line| line.is_pending) {
+        bail!("group {pending} is still pending: finish its `kvkeep init`, or run `kvkeep groups retire {pending}`");
+    }
     let mut groups = Groups::ask(&args.operator.reach(), lines, |_, line| line.is_live())?;
     groups.require_answers()?;
     groups.require_agreement()?;

@@ -1,13 +1,13 @@
-# For a Prometheus that watches one cluster. docs/operations.md and docs/monitoring.md say what to do about each failure.
+# For a Prometheus that watches one cache, with all of its groups. docs/operations.md and docs/monitoring.md say what to do about each failure.
 groups:
   - name: kvkeep
     rules:
       - alert: KvkeepNoPrimary
-        expr: sum(kvkeep_cluster_primary) == 0 or absent(kvkeep_cluster_primary)
+        expr: sum(kvkeep_cluster_primary) < (max(kvkeep_cluster_groups) or vector(1)) or absent(kvkeep_cluster_primary)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "No master leads, so nothing can be saved. `kvkeep status` says whom the masters wait for."
+          summary: "A group has no primary, so nothing can be saved in it. `kvkeep status` says whom the masters wait for."
       - alert: KvkeepDiskAheadOfMasters
         expr: kvkeep_cluster_problems{kind="history_lost"} > 0
         labels: {severity: critical}
@@ -25,7 +25,7 @@ groups:
         annotations:
           summary: "A master is down or has not caught up."
       - alert: KvkeepFrequentFailovers
-        expr: sum(increase(kvkeep_master_promotions_total[15m])) > 5
+        expr: sum(increase(kvkeep_master_promotions_total[15m])) > 4 + (max(kvkeep_cluster_groups) or vector(1))
         labels: {severity: warning}
         annotations:
           summary: "The primary keeps changing. Look for a slow log disk, a starved CPU or a lossy network."

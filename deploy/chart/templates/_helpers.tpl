@@ -1,14 +1,31 @@
-{{/* Takes (list $ COMPONENT), as do the next two. */}}
+{{/* Takes (list $ TEMPLATE), and renders it for each group whose servers run. Its root has the group's number and values. */}}
+{{- define "kvkeep.eachGroup" -}}
+{{- $root := first . }}
+{{- $template := last . }}
+{{- range $group, $own := prepend ($root.Values.moreGroups | default list) (pick $root.Values "succeeds") }}
+{{- $values := mergeOverwrite (deepCopy (omit $root.Values "succeeds")) (deepCopy $own) }}
+{{- if or (ne (toString $own.state) "removed") (eq $template "kvkeep.initJob") }}
+---
+{{ include $template (dict "Release" $root.Release "Chart" $root.Chart "Values" $values "group" $group) }}
+{{- end }}
+{{- end }}
+{{- end }}
+
+{{/* Takes (list $ COMPONENT), as do the next three. The first group's names are those of a release with only one. */}}
+{{- define "kvkeep.component" -}}
+{{ with (first .).group }}g{{ . }}-{{ end }}{{ last . }}
+{{- end }}
+
 {{- define "kvkeep.selector" -}}
 app.kubernetes.io/name: kvkeep
 app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
-app.kubernetes.io/component: {{ last . }}
+app.kubernetes.io/component: {{ include "kvkeep.component" . }}
 {{- end }}
 
 {{/* It ends within `labels`, so that a caller can add more. */}}
 {{- define "kvkeep.metadata" -}}
 {{- $root := first . -}}
-name: {{ $root.Release.Name }}-{{ last . }}
+name: {{ $root.Release.Name }}-{{ include "kvkeep.component" . }}
 namespace: {{ $root.Release.Namespace | quote }}
 annotations: {{ toJson ($root.Values.annotations | default dict) }}
 labels:
@@ -63,14 +80,18 @@ topologySpreadConstraints: {{ toJson $spread }}
 {{- end -}}
 {{- end }}
 
+{{- define "kvkeep.masterSet" -}}
+{{ .Release.Name }}-{{ include "kvkeep.component" (list . "master") }}
+{{- end }}
+
 {{/* What follows a master's pod name in its address. */}}
 {{- define "kvkeep.masterSuffix" -}}
-{{ .Release.Name }}-master.{{ .Release.Namespace }}.svc.{{ .Values.clusterDomain }}:7100
+{{ include "kvkeep.masterSet" . }}.{{ .Release.Namespace }}.svc.{{ .Values.clusterDomain }}:7100
 {{- end }}
 
 {{- define "kvkeep.masters" -}}
 {{- range $index := until (int .Values.master.replicas) -}}
-{{ if $index }},{{ end }}{{ $.Release.Name }}-master-{{ $index }}.{{ include "kvkeep.masterSuffix" $ }}
+{{ if $index }},{{ end }}{{ include "kvkeep.masterSet" $ }}-{{ $index }}.{{ include "kvkeep.masterSuffix" $ }}
 {{- end -}}
 {{- end }}
 

@@ -1,3 +1,5 @@
+{{- include "kvkeep.eachGroup" (list . "kvkeep.masterServers") }}
+{{- define "kvkeep.masterServers" }}
 {{- $master := .Values.master }}
 {{- $self := list . "master" }}
 {{- $mebibytes := int64 (include "kvkeep.mebibytes" $master.memory) }}
@@ -5,7 +7,7 @@
 {{- $settings := dict "log-format" "json" }}
 {{- /* A master is ready only while it is in the group, and deleting several of those at once can stop the rest. */}}
 {{- range $index := untilStep (int $master.replicas) 5 1 }}
-{{- $pod := printf "%s-master-%d" $.Release.Name $index }}
+{{- $pod := printf "%s-%d" (include "kvkeep.masterSet" $) $index }}
 {{- range dig "status" "conditions" list (lookup "v1" "Pod" $.Release.Namespace $pod) }}
 {{- if and (eq .type "Ready") (eq .status "True") }}
 {{- fail (printf "Before lowering master.replicas, run `kvkeep masters remove %s.%s`, and wait until that pod is not ready." $pod (include "kvkeep.masterSuffix" $)) }}
@@ -47,7 +49,7 @@ kind: StatefulSet
 metadata:
   {{- include "kvkeep.metadata" $self | nindent 2 }}
 spec:
-  serviceName: {{ .Release.Name }}-master
+  serviceName: {{ include "kvkeep.masterSet" . }}
   replicas: {{ $master.replicas }}
   # `kvkeep init` needs every master to be up.
   podManagementPolicy: Parallel
@@ -75,7 +77,7 @@ spec:
             {{- include "kvkeep.rack" . | nindent 12 }}
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - name: KVKEEP_MASTERS
-              valueFrom: {configMapKeyRef: {name: {{ .Release.Name }}-master, key: masters}}
+              valueFrom: {configMapKeyRef: {name: {{ include "kvkeep.masterSet" . }}, key: masters}}
           ports: [{name: kvkeep, containerPort: 7100}]
           volumeMounts:
             - {name: data, mountPath: /data}
@@ -90,3 +92,4 @@ spec:
         storageClassName: {{ . | quote }}
         {{- end }}
         resources: {requests: {storage: {{ $master.storage | quote }}}}
+{{- end }}

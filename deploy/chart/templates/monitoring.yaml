@@ -1,4 +1,23 @@
 {{- if .Values.monitoring.enabled }}
+{{- include "kvkeep.eachGroup" (list . "kvkeep.podMonitors") }}
+---
+apiVersion: monitoring.coreos.com/v1
+kind: PrometheusRule
+metadata:
+  {{- include "kvkeep.metadata" (list . "alerts") | nindent 2 }}
+    {{- with .Values.monitoring.labels }}{{ toYaml . | nindent 4 }}{{ end }}
+spec:
+  {{- .Files.Get "files/alerts.yml" | nindent 2 }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  {{- include "kvkeep.metadata" (list . "dashboard") | nindent 2 }}
+    grafana_dashboard: "1"
+data:
+  kvkeep.json: {{ .Files.Get "files/grafana-dashboard.json" | toJson }}
+{{- end }}
+{{- define "kvkeep.podMonitors" }}
 {{- $secret := dict "name" (printf "%s-monitor" .Release.Name) "key" "monitor.pem" | toJson }}
 {{- range $role := list "master" "node" }}
 apiVersion: monitoring.coreos.com/v1
@@ -21,19 +40,4 @@ spec:
         keySecret: {{ $secret }}
 ---
 {{- end }}
-apiVersion: monitoring.coreos.com/v1
-kind: PrometheusRule
-metadata:
-  {{- include "kvkeep.metadata" (list . "alerts") | nindent 2 }}
-    {{- with .Values.monitoring.labels }}{{ toYaml . | nindent 4 }}{{ end }}
-spec:
-  {{- .Files.Get "files/alerts.yml" | nindent 2 }}
----
-apiVersion: v1
-kind: ConfigMap
-metadata:
-  {{- include "kvkeep.metadata" (list . "dashboard") | nindent 2 }}
-    grafana_dashboard: "1"
-data:
-  kvkeep.json: {{ .Files.Get "files/grafana-dashboard.json" | toJson }}
 {{- end }}

@@ -1,3 +1,24 @@
+{{- /* Two groups' nodes on one machine would race for its disk files. */}}
+{{- $earlier := list }}
+{{- range $group, $own := prepend (.Values.moreGroups | default list) dict }}
+{{- $node := mergeOverwrite (deepCopy $.Values.node) (deepCopy ($own.node | default dict)) }}
+{{- if and (ne (toString $own.state) "removed") (ne (toString $node.enabled) "false") }}
+{{- range $other := $earlier }}
+{{- $apart := ne (toJson $node.affinity) (toJson $other.affinity) }}
+{{- range $label, $value := $node.nodeSelector }}
+{{- $apart = or $apart (and (hasKey ($other.nodeSelector | default dict) $label) (ne (toString $value) (get $other.nodeSelector $label | toString))) }}
+{{- end }}
+{{- range $node.hostPaths }}
+{{- if and (not $apart) (has . ($other.hostPaths | default list)) }}
+{{- fail (printf "The nodes of group %d would share %s with an earlier group's. Give each group its own value of one label in node.nodeSelector." $group .) }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- $earlier = append $earlier $node }}
+{{- end }}
+{{- end }}
+{{- include "kvkeep.eachGroup" (list . "kvkeep.nodeServers") }}
+{{- define "kvkeep.nodeServers" }}
 {{- $node := .Values.node }}
 {{- if $node.enabled | toString | ne "false" }}
 {{- $self := list . "node" }}
@@ -60,6 +81,9 @@ spec:
             - --listen={{ include "kvkeep.anyAddress" . }}:7110
             - --advertise={{ ternary "[$(POD_IP)]" "$(POD_IP)" .Values.ipv6 }}:7110
             - --masters=/cluster/cluster
+            {{- with .group }}
+            - --group={{ . }}
+            {{- end }}
             - --credentials=/credentials
             {{- include "kvkeep.flags" (mergeOverwrite $settings $node.settings) | indent 12 }}
           env:
@@ -83,7 +107,7 @@ spec:
         - {name: disk-{{ $index }}, hostPath: {path: {{ $path | quote }}, type: Directory}}
         {{- end }}
   {{- if $claims }}
-  serviceName: {{ .Release.Name }}-node
+  serviceName: {{ .Release.Name }}-{{ include "kvkeep.component" $self }}
   replicas: {{ $node.volumes.replicas }}
   podManagementPolicy: Parallel
   volumeClaimTemplates:
@@ -110,5 +134,6 @@ spec:
   selector:
     matchLabels:
       {{- include "kvkeep.selector" $self | nindent 6 }}
+{{- end }}
 {{- end }}
 {{- end }}

@@ -27,7 +27,11 @@ spec:
         || has(params.metadata.deletionTimestamp)
         || !oldObject.status.?conditions.orValue([]).exists(it, it.type == 'Ready' && it.status == 'True')
       message: Another pod of this set is not ready, so the rollout waits. Mend that pod, or delete it.
-{{- range list "master" "node" "witness" "none" }}
+{{- $sets := list "master" "node" "witness" "none" }}
+{{- range $index, $_ := .Values.moreGroups }}
+{{- range list "master" "node" "witness" }}{{ $sets = append $sets (printf "g%d-%s" (add1 $index) .) }}{{ end }}
+{{- end }}
+{{- range $sets }}
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding

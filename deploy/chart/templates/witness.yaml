@@ -1,3 +1,5 @@
+{{- include "kvkeep.eachGroup" (list . "kvkeep.witnessServers") }}
+{{- define "kvkeep.witnessServers" }}
 {{- $witness := .Values.witness }}
 {{- $self := list . "witness" }}
 {{- $replicas := include "kvkeep.witnesses" . | int }}
@@ -7,7 +9,7 @@ kind: StatefulSet
 metadata:
   {{- include "kvkeep.metadata" $self | nindent 2 }}
 spec:
-  serviceName: {{ .Release.Name }}-witness
+  serviceName: {{ .Release.Name }}-{{ include "kvkeep.component" $self }}
   replicas: {{ $replicas }}
   podManagementPolicy: Parallel
   selector:
@@ -31,6 +33,9 @@ spec:
             - --listen={{ include "kvkeep.anyAddress" . }}:7110
             - --advertise={{ ternary "[$(POD_IP)]" "$(POD_IP)" .Values.ipv6 }}:7110
             - --masters=/cluster/cluster
+            {{- with .group }}
+            - --group={{ . }}
+            {{- end }}
             - --credentials=/credentials
             - --log-format=json
           env:
@@ -63,4 +68,5 @@ spec:
   selector:
     matchLabels:
       {{- include "kvkeep.selector" $self | nindent 6 }}
+{{- end }}
 {{- end }}

@@ -18,7 +18,8 @@ use super::config_map;
 use crate::output;
 
 pub enum Place {
-    Nowhere,
+    /// No line is recorded. These are the other groups', if --masters gives several.
+    Nowhere(Option<GroupList>),
     File(PathBuf),
     ConfigMap(String),
 }
@@ -49,7 +50,7 @@ impl Place {
     /// Also gives a ConfigMap's version.
     fn read_version(&self) -> anyhow::Result<(Option<GroupList>, Value)> {
         Ok(match self {
-            Self::Nowhere => (None, Value::Null),
+            Self::Nowhere(lines) => (lines.clone(), Value::Null),
             Self::File(path) => (cluster_file::read(path)?.map(GroupList::without_file), Value::Null),
             Self::ConfigMap(name) => {
                 let (text, version) = config_map::read(name)?;
@@ -67,7 +68,7 @@ impl Place {
         match self {
             // A rerun that has nothing to change needs no right to write.
             _ if lines == known => {}
-            Self::Nowhere => {}
+            Self::Nowhere(_) => {}
             Self::File(path) => output::replace_file(path, lines.to_text().as_bytes())?,
             Self::ConfigMap(name) => config_map::write(name, &lines.to_text(), version)?,
         }
@@ -89,7 +90,7 @@ fn lock(path: &Path) -> Option<File> {
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Nowhere => f.write_str("no file"),
+            Self::Nowhere(_) => f.write_str("--masters"),
             Self::File(path) => path.display().fmt(f),
             Self::ConfigMap(name) => write!(f, "the ConfigMap {name}"),
         }

@@ -178,7 +178,8 @@ fn a_purge_reaches_every_group_or_none() -> Result<()> {
 
 #[test]
 fn a_quota_stays_whole_as_groups_are_added_retired_and_replaced() -> Result<()> {
-    const QUOTA: u64 = 60_000_000;
+    // The load names no group, so all of it counts against the first group's share.
+    const QUOTA: u64 = 60_000_000_000;
     let mut cache = Cache::new(1)?;
     let worker = Client::new(Config::from_list(cache.file.to_str().unwrap().parse()?, TENANT))?;
     let load = Load::through(worker.clone())?;
@@ -190,7 +191,7 @@ fn a_quota_stays_whole_as_groups_are_added_retired_and_replaced() -> Result<()> 
         assert_eq!((shares.len(), shares.iter().sum::<u64>()), (parts.len(), QUOTA));
         assert_eq!(cache.run(&["quota", TENANT, "--json"]).json()["quota"], QUOTA);
     };
-    cache.run(&["quota", TENANT, "60MB"]).succeeds();
+    cache.run(&["quota", TENANT, "60GB"]).succeeds();
     cache.add(2 * DISK)?;
     is_divided(&cache, &[1, 2]);
     cache.add(DISK)?;
@@ -252,6 +253,12 @@ fn the_first_groups_successor_gets_its_share_from_the_others() -> Result<()> {
     assert_eq!(cache.shares().into_iter().sum::<Option<u64>>(), Some(10_000_000));
     assert_eq!((cache.list().line(1), objects.hits(&cache.client(1)?)?), (old.line(1), objects));
     run_with(&cache.list().line(0).to_string(), &["purge", TENANT]).fails(1, "does not list");
+
+    let backup = cache.file.with_extension("json");
+    cache.run(&["backup", backup.to_str().unwrap()]).succeeds();
+    cache.run(&["quota", TENANT, "none"]).succeeds();
+    cache.run(&["init", "--from", backup.to_str().unwrap()]).succeeds();
+    assert_eq!(cache.shares().into_iter().sum::<Option<u64>>(), Some(10_000_000));
     Ok(())
 }
 

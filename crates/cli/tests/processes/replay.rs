@@ -183,7 +183,7 @@ fn as_root_a_replay_goes_on_while_a_rack_is_cut_off() -> Result<()> {
 #[test]
 fn a_replay_over_several_groups_hits_as_one_group_does() {
     let flags = "bench replay --json --master-count 1 --nodes 6 --disk-size 32MiB --block-size 4KB --max-blocks 16 \
-                 --sessions 20 --rate 200 --duration 2s --warmup 0s --workers 1 --no-control --groups";
+                 --sessions 20 --rate 200 --duration 2s --warmup 0s --workers 1 --groups";
     let [one, three] = ["1", "3"].map(|groups| kvkeep(flags.split_whitespace().chain([groups, PATIENT])).json());
     let hits = [&one, &three].map(|report| report["hit_blocks"].as_f64().unwrap());
     // A group that a busy machine makes late is left out of a choice.
