@@ -134,7 +134,7 @@ def growth(cluster, args):
     talks, new = [[random.getrandbits(40), args.system] for _ in range(20)], args.groups - 1
 
     def play(client, requests, pause):
-        saves, short = collections.Counter(), 0
+        saves, blocks, short = collections.Counter(), collections.Counter(), 0
         for _ in range(requests):
             talk = random.choice(talks)
             keys = [b"%015d/%016d" % (talk[0] * (at >= args.system), at) for at in range(talk[1] + TURN)]
@@ -143,17 +143,18 @@ def growth(cluster, args):
             assert buffers[:loaded] == keys[:loaded]
             choice.target.save_prefix(keys, keys[min(loaded, choice.held) :])
             saves[choice.target.group] += 1
+            blocks[choice.target.group] += len(keys) - min(loaded, choice.held)
             short += loaded < talk[1]
             talk[:] = [talk[0], len(keys)] if random.random() < 0.9 else [random.getrandbits(40), args.system]
             time.sleep(pause)
-        return saves[new] / requests, short
+        return f"{saves[new] / requests:.0%} of the saves and {blocks[new] / blocks.total():.0%} of the blocks", short
 
     with Client(file) as client:
         play(client, 30, 0), play(client, 20, 1 / args.light_rate)
         file.write_text("".join(f"{line}\n" for line in lines))
-        for period in range(1, 1 + args.periods):
-            share, short = play(client, round(30 * args.light_rate), 1 / args.light_rate)
-            print(f"{30 * period} s: the new group took {share:.0%} of the saves, and {short} loads were short")
+        for period in range(1, 1 + args.minutes):
+            share, short = play(client, round(60 * args.light_rate), 1 / args.light_rate)
+            print(f"minute {period}: the new group took {share}, and {short} loads were short")
 
 
 def main():
@@ -169,7 +170,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--light-rate", type=float, default=1, help="requests a second, for growth")
     parser.add_argument("--system", type=int, default=500, help="blocks in the system prompt, for growth")
-    parser.add_argument("--periods", type=int, default=6, help="of 30 s, for growth")
+    parser.add_argument("--minutes", type=int, default=5, help="for growth")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(dir="/dev/shm") as args.folder:
         shape = {"masters": args.masters, "nodes": 1, "disk_size": "512MiB", "groups": args.groups}

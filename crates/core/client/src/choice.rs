@@ -1,9 +1,9 @@
 //! Which group a prompt is loaded from, and which it is saved in. A choice is only a hint: a wrong one costs a miss or a second copy.
 //!
 //! A prompt is loaded from the group that holds most of it, and is mostly saved there too. Its first new key also draws a
-//! group, by the groups' sizes. Now and then the whole chain is saved in that one instead, and the more often the less of it
-//! must be written again. So a conversation stays whole, and a system prompt that many share gets a copy in each group.
-//! journal/choosing-a-group.md has the other rules that were tried.
+//! group, by the groups' sizes and with a bias against busy ones. Now and then the whole chain is saved in that one instead: the more
+//! often, the less of it must be written again and the idler that group is. So a conversation stays whole, and a system prompt that many
+//! share gets a copy in each group. journal/choosing-a-group.md has the other rules that were tried.
 
 mod search;
 
@@ -11,12 +11,14 @@ use kvkeep_protocol::KeyDigest;
 
 pub(crate) use self::search::Search;
 
-/// What a move may write again on average, as a part of the prompt's new blocks, if the two groups are equally busy.
+/// What a move may write again on average, as a part of the prompt's new blocks, if the two groups are about equally busy.
 const LEAST_SPREAD: f64 = 0.02;
-/// The same if the drawn group has had no saves at all, as a new one has not.
+/// How much more if the drawn group has had no saves at all, as a new one has not.
 const MOST_SPREAD: f64 = 4.0;
-/// A group that gets this part of another's writes, for its size, is as busy as that one.
-const EVEN_ENOUGH: f64 = 0.9;
+/// That falls so steeply that a group with half of another's writes gains less than the least.
+const STEEPNESS: i32 = 8;
+/// A group's writes change its weight in the draw by this factor at most, either way.
+const MOST_BIAS: f64 = 2.0;
 
 /// What one group says of a prompt, and of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,10 +27,22 @@ pub struct Offer {
     pub group: usize,
     /// How many of the prompt's leading blocks it has.
     pub held: usize,
-    /// The bytes of the disks that take saves.
+    /// The bytes of its nodes' disks that take saves.
     pub capacity: u64,
-    /// The bytes that it has saved lately, over the same time as the other groups.
+    /// The bytes that those have saved lately, over the same time as the other groups.
     pub recent_writes: u64,
+    pub preference: Preference,
+}
+
+/// What the client itself knows of a group. The draw is only among those with the highest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Preference {
+    /// The client's last save there stored nothing. A group that fails its saves has few writes, and would draw ever more.
+    Failing,
+    #[default]
+    Plain,
+    /// The disk that the client lends is there.
+    Lent,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,22 +59,42 @@ pub struct Chosen {
 pub fn choose(keys: &[KeyDigest], offers: &[Offer]) -> Chosen {
     let Some(matched) = offers.iter().map(|offer| offer.held).max() else { return Chosen::default() };
     let anchor = keys.get(matched).or(keys.last()).copied().unwrap_or_default();
+    let mean_load = offers.iter().map(Offer::writes).sum::<f64>() / offers.iter().map(Offer::size).sum::<f64>();
+    let weight = |offer: &Offer| offer.size() * (mean_load / offer.load()).clamp(1.0 / MOST_BIAS, MOST_BIAS);
     // Weighted rendezvous hashing: a group that comes or goes changes no draw among the others.
-    let score = |offer: &Offer| (offer.capacity as f64 + 1.0) / -fraction(anchor, offer.group as u64).ln();
-    let draw = |least| offers.iter().filter(|it| it.held >= least).max_by(|a, b| score(a).total_cmp(&score(b)));
+    let score = |offer: &Offer| weight(offer) / -fraction(anchor, offer.group as u64).ln();
+    let is_better = |a: &&Offer, b: &&Offer| a.rank().cmp(&b.rank()).then_with(|| score(a).total_cmp(&score(b)));
+    let draw = |least| offers.iter().filter(|offer| offer.held >= least).max_by(is_better);
     let [source, drawn] = [matched, 0].map(|least| draw(least).expect("some group holds that many"));
+
     let (new, again) = (keys.len().saturating_sub(matched) as f64, (matched - drawn.held) as f64);
-    let moves = drawn.capacity > 0
-        && (source.capacity == 0 || fraction(anchor, u64::MAX) * again < spread(source, drawn) * new);
-    let target = if moves { drawn } else { source };
+    let shortfall = (1.0 - drawn.load() / source.load()).max(0.0);
+    let spread = LEAST_SPREAD + MOST_SPREAD * shortfall.powi(STEEPNESS);
+    let is_worth_it = fraction(anchor, u64::MAX) * again < spread * new;
+    let target = if drawn.takes_saves() && (is_worth_it || !source.takes_saves()) { drawn } else { source };
     Chosen { source: source.group, matched, target: target.group, held: target.held }
 }
 
-/// Rises as the drawn group falls behind the source in writes. That fills a new group, and relieves a busy one.
-fn spread(source: &Offer, drawn: &Offer) -> f64 {
-    let [from, to] = [source, drawn].map(|offer| (offer.recent_writes as f64 + 1.0) / offer.capacity as f64);
-    let shortfall = (1.0 - to / from / EVEN_ENOUGH).max(0.0);
-    LEAST_SPREAD + MOST_SPREAD * shortfall.powi(3)
+impl Offer {
+    fn takes_saves(&self) -> bool {
+        self.capacity > 0 || self.preference == Preference::Lent
+    }
+
+    fn rank(&self) -> (bool, Preference) {
+        (self.takes_saves(), self.preference)
+    }
+
+    fn size(&self) -> f64 {
+        self.capacity as f64 + 1.0
+    }
+
+    fn writes(&self) -> f64 {
+        self.recent_writes as f64 + 1.0
+    }
+
+    fn load(&self) -> f64 {
+        self.writes() / self.size()
+    }
 }
 
 /// Uniform between 0 and 1, and never either.

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use kvkeep_protocol::{ClusterId, ConnectionId, ExtentGeneration, NamespaceId, Time, objects::Request};
 
 use crate::{
-    CallError, Effect, chain_ends::ChainEnds, masters::Masters, matches::Matches, tally::Tally, timing::earliest,
+    CallError, Effect, chain_ends::ChainEnds, choice::Preference, masters::Masters, matches::Matches, tally::Tally,
+    timing::earliest,
 };
 
 #[derive(Default)]
@@ -30,6 +31,14 @@ pub(crate) struct Group {
 impl Group {
     pub fn new(salt: [u8; 32]) -> Self {
         Self { is_live: true, masters: Masters::new(salt), ..Self::default() }
+    }
+
+    pub fn preference(&self, now: Time) -> Preference {
+        match (self.tally.is_failing_saves(now), self.own_disk) {
+            (true, _) => Preference::Failing,
+            (_, Some(_)) => Preference::Lent,
+            _ => Preference::Plain,
+        }
     }
 
     /// A report waits for a primary, so that what a failover cost is not lost with it.

@@ -196,7 +196,7 @@ impl Machine {
         let clusters = || locations.iter().filter_map(|location| location.cluster);
         let giver = clusters().next().and_then(|cluster| self.groups.iter().position(|it| it.cluster == Some(cluster)));
         let group = giver.unwrap_or(group);
-        // A call in a group that is not listed only needs its answers, which any group's state will serve for.
+        // A call in a group that is not listed ends at once, and counts in the first group's reports.
         let is_listed = self.groups.get(group).is_some_and(|group| group.is_live);
         let group = if is_listed { group } else { 0 };
         let cluster = clusters().max_by_key(|&cluster| Some(cluster) != self.groups[group].cluster);

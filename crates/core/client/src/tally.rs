@@ -13,9 +13,12 @@ use crate::{Answer, Cause, Origin, Status, slot::Slot, timing::Terms};
 
 /// A proxy does not hear that a worker has gone. This is well within the time that the alert for a split fleet waits.
 const PROXIED_FOR: Duration = Duration::from_secs(600);
+/// How long a save that stored nothing keeps new prompts from its group, unless another succeeds there.
+const FAILING_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Tally {
+    failing_until: Time,
     unreported: Outcomes,
     report_at: Option<Time>,
     key_space: Option<KeySpace>,
@@ -86,7 +89,16 @@ impl Tally {
                 _ => outcomes.saved_blocks += 1,
             }
         }
+        if outcomes.saved_blocks > 0 {
+            self.failing_until = now;
+        } else if answers.first().is_some_and(|first| first.cause != Some(Cause::Cancelled)) {
+            self.failing_until = now + FAILING_FOR;
+        }
         self.add(now, outcomes);
+    }
+
+    pub fn is_failing_saves(&self, now: Time) -> bool {
+        now < self.failing_until
     }
 
     fn add(&mut self, now: Time, outcomes: Outcomes) {

@@ -121,9 +121,9 @@ pub enum Reply {
 pub struct Probed {
     /// How many of the probe's leading keys the group has.
     pub held: u8,
-    /// The bytes of its disks that take saves.
+    /// The bytes of its nodes' disks that take saves.
     pub capacity: u64,
-    /// The bytes that it has saved, which are [forgotten by degrees](Self::part_remembered).
+    /// The bytes that those have saved, which are [forgotten by degrees](Self::part_remembered).
     pub recent_writes: u64,
 }
 

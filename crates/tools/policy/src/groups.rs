@@ -1,6 +1,6 @@
 //! Shares the disks among groups, and sends each request where the clients' rule chooses. With one group that is a plain [`Cache`].
 
-use kvkeep_client_core::choice::{Chosen, Offer, choose};
+use kvkeep_client_core::choice::{Chosen, Offer, Preference, choose};
 use kvkeep_protocol::{Time, limits::BLOCK_BYTES, objects::Probed};
 
 use crate::cache::{Cache, digest};
@@ -53,6 +53,7 @@ impl Groups {
             held: chain.iter().take_while(|&&block| cache.contains(block)).count(),
             capacity: self.capacities[group],
             recent_writes: self.recent_writes[group] as u64,
+            preference: Preference::Plain,
         };
         let keys = Vec::from_iter(chain.iter().copied().map(digest));
         choose(&keys, &Vec::from_iter(self.caches.iter().enumerate().map(offer)))

@@ -91,7 +91,8 @@ impl Search {
         let (present, absent) = sample.split_at(sample.len().min(found.into()));
         let held = present.last().map_or(inquiry.least(), |last| last + 1);
         inquiry.most = absent.first().copied().unwrap_or(inquiry.most);
-        (inquiry.offer, inquiry.stage) = (Some(Offer { group, held, capacity, recent_writes }), Stage::Answered);
+        let offer = Offer { group, held, capacity, recent_writes, preference: groups[group].preference(now) };
+        (inquiry.offer, inquiry.stage) = (Some(offer), Stage::Answered);
         self.first_answer.get_or_insert(now);
         for other in &self.inquiries {
             match other.stage {

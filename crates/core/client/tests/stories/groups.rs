@@ -1,6 +1,6 @@
 //! Several groups: where calls go, removes, and choosing.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use kvkeep_client_core::{choice::*, *};
 use kvkeep_protocol::{
@@ -65,6 +65,10 @@ fn answer_probes(stage: &mut Stage, held: &[Option<usize>]) -> Vec<Vec<usize>> {
         stage.reply(&sent, Reply::Probed(Probed { held, capacity: 1 << 30, recent_writes: 1 << 20 }));
     }
     heard
+}
+
+fn offer(group: usize, held: usize, capacity: u64, recent_writes: u64) -> Offer {
+    Offer { group, held, capacity, recent_writes, preference: Preference::Plain }
 }
 
 fn chosen(stage: &Stage, call: CallId) -> Option<Chosen> {
@@ -175,7 +179,7 @@ fn a_few_keys_give_the_choice_that_the_whole_prompt_would() {
             let call = stage.start(Call::Choose { keys: keys(length) });
             let heard = answer_probes(&mut stage, &held.map(Some));
             assert!(heard.iter().all(|it| it.len() <= 4 && it.iter().all(|&keys| keys <= MAX_PROBED_KEYS)));
-            let offer = |(group, &held)| Offer { group, held, capacity: 1 << 30, recent_writes: 1 << 20 };
+            let offer = |(group, &held)| offer(group, held, 1 << 30, 1 << 20);
             let exact = choose(&keys(length), &Vec::from_iter(held.iter().enumerate().map(offer)));
             assert_eq!(chosen(&stage, call), Some(exact), "{length} keys, of which the groups hold {held:?}");
             moved += usize::from(exact.source != exact.target);
@@ -278,6 +282,27 @@ fn a_group_that_turns_the_client_away_fails_removes_and_no_choice() {
     assert_eq!(chosen(&stage, call).unwrap().matched, 10);
 }
 
+#[test]
+fn new_prompts_go_to_the_lent_disks_group_and_for_a_while_not_where_a_save_has_failed() {
+    let mut stage = with_groups(2);
+    let targets = |stage: &mut Stage| {
+        stage.sent.clear();
+        BTreeSet::from_iter((1000..1040).map(|key| {
+            let call = stage.start(Call::Choose { keys: vec![key.into()] });
+            answer_probes(stage, &[Some(0); 2]);
+            chosen(stage, call).unwrap().target
+        }))
+    };
+    assert_eq!(targets(&mut stage), [0, 1].into());
+    stage.put(&[100]);
+    stage.answer(Reply::Reserved(vec![Reserved::Refused(NoRoom::TooFewHosts)]));
+    assert_eq!(targets(&mut stage), [1].into());
+    stage.wait_ms(10_000);
+    assert_eq!(targets(&mut stage), [0, 1].into());
+    stage.machine.set_own_disk(Some(9.into()));
+    assert_eq!(targets(&mut stage), [0].into());
+}
+
 /// The part of many different prompts that each group is chosen to save.
 fn shares(new_blocks: usize, offers: &[Offer]) -> Vec<f64> {
     let (held, mut shares) = (offers.iter().map(|it| it.held).max().unwrap(), vec![0.0; offers.len()]);
@@ -289,7 +314,6 @@ fn shares(new_blocks: usize, offers: &[Offer]) -> Vec<f64> {
 
 #[test]
 fn saves_follow_the_groups_sizes_and_fill_a_new_group_but_none_without_disks() {
-    let offer = |group, held, capacity, recent_writes| Offer { group, held, capacity, recent_writes };
     let near = |share: f64, expected: f64| assert!((share - expected).abs() < 0.02, "{share} for {expected}");
     near(shares(8, &[offer(0, 32, 3 << 30, 3 << 20), offer(1, 32, 1 << 30, 1 << 20)])[1], 0.25);
     let even = shares(8, &[offer(0, 32, 1 << 30, 1 << 20), offer(1, 0, 1 << 30, 1 << 20)])[1];

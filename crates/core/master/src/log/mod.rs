@@ -131,7 +131,7 @@ impl Master {
         self.deputies.observe(catalog, position, command, &changes);
         for change in &changes {
             if let &Change::Inserted { slot, hint: Some(_) } = change {
-                self.standing.recent_writes += catalog.record(slot).footprint();
+                self.standing.saved(catalog, slot);
             }
             if let Change::Removed(removal) = change {
                 self.out.count_drop(removal.cause);

@@ -18,6 +18,7 @@ mod operators;
 mod pins;
 mod placement;
 mod plans;
+mod probes;
 mod prompts;
 mod puts;
 mod queue;

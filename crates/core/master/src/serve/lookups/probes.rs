@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvkeep_catalog::Catalog;
+use kvkeep_catalog::{Catalog, Slot};
 use kvkeep_protocol::{KeyDigest, TenantId, Time, objects::Probed};
 
 use super::Lookups;
@@ -12,12 +12,17 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(100);
 /// What a group says of itself, beside what it holds.
 #[derive(Default)]
 pub(crate) struct Standing {
-    /// Bytes of first copies. Every master counts them from its log.
-    pub recent_writes: u64,
+    /// Bytes of first copies on nodes. Every master counts them from its log.
+    recent_writes: u64,
     reviewed: Time,
 }
 
 impl Standing {
+    pub fn saved(&mut self, catalog: &Catalog, slot: Slot) {
+        let is_lent = catalog.namespace(catalog.namespace_of(slot)).mounted.owner.is_some();
+        self.recent_writes += if is_lent { 0 } else { catalog.record(slot).footprint() };
+    }
+
     pub fn tick(&mut self, now: Time, lookups: &Lookups) {
         if now - self.reviewed >= REVIEW_PERIOD {
             let kept = Probed::part_remembered(now - self.reviewed);
@@ -51,8 +56,9 @@ impl Lookups {
 
     fn capacity(&self, catalog: &Catalog) -> u64 {
         let published = self.published();
+        let shown = catalog.namespaces().filter(|&(disk, _)| published.source.shows(catalog, disk));
         let open =
-            catalog.namespaces().filter(|(disk, it)| !it.mounted.draining && published.source.shows(catalog, *disk));
-        open.map(|(_, it)| it.mounted.disk.geometry.data.length).sum()
+            shown.map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none() && !it.draining && !it.is_witness_only());
+        open.map(|it| it.disk.geometry.data.length).sum()
     }
 }
