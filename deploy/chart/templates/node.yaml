@@ -64,6 +64,8 @@ spec:
             {{- include "kvkeep.flags" (mergeOverwrite $settings $node.settings) | indent 12 }}
           env:
             {{- include "kvkeep.rack" . | nindent 12 }}
+            {{- /* Within the 30 s that a pod has to stop. As a variable, it is ignored by releases before 0.6.0. */}}
+            - {name: KVKEEP_ANNOUNCE_STOP, value: 20s}
             - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
           ports: [{name: kvkeep, containerPort: 7110}]

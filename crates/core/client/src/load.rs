@@ -494,7 +494,9 @@ impl Load {
         // The head need not wait for the keys behind this one.
         self.to_look_up.extend(self.slots.from(self.unasked_from).iter().map(|slot| slot.buffers.start));
         self.unasked_from = self.len();
-        let wait = (ON_TIME / 2 + time_for(self.bytes_ahead[index])).min(self.terms.timeout() / 2);
+        // The head is read meanwhile. A disk is sure to open, and every load waits for it, so it gets nearly all of the time.
+        let patience = if self.slots[index].is_quarantined { ON_TIME * 9 / 10 } else { ON_TIME / 2 };
+        let wait = (patience + time_for(self.bytes_ahead[index])).min(self.terms.timeout() / 2);
         if self.awaited.is_none_or(|(awaited, ..)| index <= awaited) {
             self.awaited = otherwise.map(|answer| (index, self.terms.began + wait, answer));
         }

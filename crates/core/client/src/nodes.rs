@@ -27,6 +27,9 @@ const QUIET_AFTER: Duration = Duration::from_millis(200);
 /// The least time between two pings. A node that can't be reached gets them until nothing has wanted it for
 /// [`FORGET_AFTER`].
 const PROBE_PERIOD: Duration = Duration::from_secs(1);
+/// The pings of such a node grow rarer, in proportion to the time for which it has not answered, up to about this. Each may be a
+/// dial, and thousands of those a second would keep a starved node from answering any.
+const LONGEST_PROBE_PERIOD: Duration = Duration::from_secs(8);
 /// Of the nodes that can't be reached, this many are tried at a time. A client that is short of CPU finds hundreds silent,
 /// and a dial and a large ping for each, every second, would keep it so.
 const MAX_PROBES: usize = 8;
@@ -95,6 +98,10 @@ struct Node {
     quiet_for: Duration,
     /// It fell silent or ignored a ping, and has answered none since.
     is_silent: bool,
+    /// The disks of the transfers that its silence ended. They are reported if it ignores the next session too, though no
+    /// call may want it again.
+    suspect_disks: BTreeSet<NamespaceId>,
+    unreachable_since: Time,
     has_session: bool,
     /// Its machine has taken a connection since it fell silent. So the silence may have been only the old session's, and the
     /// new one gets as long.
@@ -136,13 +143,22 @@ impl Node {
         Action::Redial(failure)
     }
 
+    fn patience(&self) -> Duration {
+        if self.has_second_chance { SILENT_AFTER } else { QUIET_AFTER }
+    }
+
+    /// For a node that can't be reached.
+    fn is_backed_off(&self, now: Time) -> bool {
+        let period = ((self.next_ping - self.unreachable_since) / 4).min(LONGEST_PROBE_PERIOD);
+        now < self.next_ping + period.saturating_sub(2 * PROBE_PERIOD)
+    }
+
     /// For a node with transfers. One that is unreachable is left to [`Nodes::probe`] to ping.
     fn tick(&mut self, now: Time, is_unreachable: bool) -> Option<Action> {
         self.quiet_for += TRANSFER_TICK;
         let needs_proof = mem::take(&mut self.is_slow) || self.is_silent;
         let waited = self.quiet_for.max(self.ping_ignored_for.unwrap_or_default());
-        let patience = if self.has_second_chance { SILENT_AFTER } else { QUIET_AFTER };
-        if self.is_silent && (self.quiet_for >= patience || self.ping_ignored_for >= Some(QUIET_AFTER)) {
+        if self.is_silent && (self.quiet_for >= self.patience() || self.ping_ignored_for >= Some(QUIET_AFTER)) {
             (self.quiet_for, self.has_second_chance) = (Duration::ZERO, false);
             Some(Action::Fail(Failure::Silent))
         } else if waited >= SILENT_AFTER {
@@ -255,6 +271,7 @@ impl Nodes {
             (Sign::Pong, _) => {
                 node.ping_ignored_for = None;
                 node.is_silent = false;
+                node.suspect_disks.clear();
                 if self.unreachable.remove(address).is_some() {
                     self.probe_at = self.next_report;
                 }
@@ -291,11 +308,30 @@ impl Nodes {
     }
 
     pub fn could_not_reach(&mut self, now: Time, address: &Address, disk: NamespaceId) {
+        let node = self.nodes.get_mut(address).expect("a transfer to it began");
+        node.suspect_disks.remove(&disk);
+        if !self.unreachable.contains_key(address) {
+            node.unreachable_since = now;
+        }
         let (disks, wanted_at) = self.unreachable.entry(address.clone()).or_default();
         *wanted_at = now;
         if disks.insert(disk) {
             self.probe_at = self.next_report;
         }
+    }
+
+    /// A transfer of this disk has ended with its session.
+    pub fn broke(&mut self, address: &Address, disk: NamespaceId) {
+        self.nodes
+            .get_mut(address)
+            .filter(|node| node.is_silent)
+            .into_iter()
+            .for_each(|node| _ = node.suspect_disks.insert(disk));
+    }
+
+    /// Whether [`Self::tick`] is needed even with no transfers.
+    pub fn has_suspects(&self) -> bool {
+        self.nodes.values().any(|node| !node.suspect_disks.is_empty())
     }
 
     pub fn shut_out_by(&mut self, address: &Address) {
@@ -331,12 +367,19 @@ impl Nodes {
     }
 
     pub fn tick(&mut self, now: Time) -> Vec<(Address, Action)> {
-        let mut actions = Vec::new();
-        for (address, node) in self.nodes.iter_mut().filter(|(_, node)| node.transfers > 0) {
-            if let Some(action) = node.tick(now, self.unreachable.contains_key(address)) {
-                actions.push((address.clone(), action));
+        let (mut actions, mut unreached) = (Vec::new(), Vec::new());
+        for (address, node) in &mut self.nodes {
+            if node.transfers > 0 {
+                actions.extend(node.tick(now, self.unreachable.contains_key(address)).map(|it| (address.clone(), it)));
+            } else if !node.suspect_disks.is_empty() {
+                node.quiet_for += TRANSFER_TICK;
+                if node.quiet_for >= node.patience() {
+                    (node.quiet_for, node.has_second_chance) = (Duration::ZERO, false);
+                    unreached.extend(node.suspect_disks.iter().map(|&disk| (address.clone(), disk)));
+                }
             }
         }
+        unreached.into_iter().for_each(|(address, disk)| self.could_not_reach(now, &address, disk));
         actions
     }
 
@@ -353,6 +396,7 @@ impl Nodes {
         let mut actions = Vec::new();
         let mut turns = Vec::from_iter(self.unreachable.keys().map(|address| (self.nodes[address].next_ping, address)));
         let under_way = turns.extract_if(.., |(next_ping, _)| *next_ping > now).count();
+        turns.retain(|(_, address)| !self.nodes[*address].is_backed_off(now));
         turns.sort_unstable();
         for (_, address) in turns.into_iter().take(MAX_PROBES.saturating_sub(under_way)) {
             let node = self.nodes.get_mut(address).expect("a transfer to it began");

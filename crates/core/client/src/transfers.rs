@@ -290,8 +290,10 @@ impl Transfers {
         for (id, disk) in running.map(|it| (it.job.begin.id, it.job.begin.request.namespace())).collect::<Vec<_>>() {
             out.push(Effect::Stop(id));
             self.finish(now, id, Err(failure), out);
-            if let Some(disk) = disk.filter(|_| is_unreachable) {
-                self.nodes.could_not_reach(now, node, disk);
+            match disk {
+                Some(disk) if is_unreachable => self.nodes.could_not_reach(now, node, disk),
+                Some(disk) => self.nodes.broke(node, disk),
+                None => {}
             }
         }
     }
@@ -326,7 +328,7 @@ impl Transfers {
         if self.tick_at.is_none_or(|at| at > now) {
             return;
         }
-        if self.all.is_empty() {
+        if self.all.is_empty() && !self.nodes.has_suspects() {
             self.tick_at = None;
             return;
         }
@@ -344,6 +346,6 @@ impl Transfers {
                 transfer.leave_turn(&mut self.directions);
             }
         }
-        self.tick_at = (!self.all.is_empty()).then(|| now + TRANSFER_TICK);
+        self.tick_at = (!self.all.is_empty() || self.nodes.has_suspects()).then(|| now + TRANSFER_TICK);
     }
 }

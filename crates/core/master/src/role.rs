@@ -105,18 +105,22 @@ impl Master {
         } else {
             Vec::new()
         };
-        for connection in at_once.into_iter().chain(self.announcer.take_due(now, has_news)) {
+        // A crowd's requests would queue on the link that the fences need, only to be told to wait.
+        let is_opening = matches!(&self.role, Role::Primary(primary) if self.is_crowded && primary.is_opening(now));
+        let due = if is_opening { Vec::new() } else { self.announcer.take_due(now, has_news) };
+        for connection in at_once.into_iter().chain(due) {
             self.out.send(connection, self.announcement_for(connection));
         }
     }
 
     /// Returns whether it has changed.
     fn update_announcement(&mut self, now: Time) -> bool {
-        let can_serve = self.lookups.can_answer() && self.consensus.is_in_touch();
+        let is_primary = matches!(self.role, Role::Primary(_));
+        let is_slow_standby = !is_primary && self.health.is_slow(now, &self.config.consensus.me);
+        let can_serve = self.lookups.can_answer() && self.consensus.is_in_touch() && !is_slow_standby;
         if can_serve {
             self.could_serve_at = now;
         }
-        let is_primary = matches!(self.role, Role::Primary(_));
         let announce = Announce {
             leads: is_primary.then(|| self.catalog().epoch()),
             abstains: !can_serve && (self.announced.abstains || now - self.could_serve_at >= ABSTAIN_AFTER),

@@ -28,7 +28,7 @@ enum Entry {
 }
 
 impl Directory {
-    pub(crate) fn of(namespaces: &[Option<Namespace>]) -> Self {
+    pub(crate) fn of(namespaces: &[Option<Namespace>], cut_off: &[NamespaceNumber]) -> Self {
         let entry = |namespace: &Namespace| match namespace.visibility() {
             Visibility::Visible(serving) => Entry::Open(serving.site.clone()),
             Visibility::Soon if probe::broken(Guard::Quarantine) => {
@@ -40,7 +40,9 @@ impl Directory {
             }
             Visibility::Hidden => Entry::Hidden,
         };
-        Self { entries: namespaces.iter().map(|namespace| namespace.as_ref().map_or(Entry::Hidden, entry)).collect() }
+        let mut entries = Vec::from_iter(namespaces.iter().map(|it| it.as_ref().map_or(Entry::Hidden, entry)));
+        cut_off.iter().for_each(|disk| entries[disk.0 as usize] = Entry::Hidden);
+        Self { entries }
     }
 
     /// The same, with no disk open.

@@ -30,7 +30,7 @@ pub struct Namespace {
     pub since: Time,
     pub(crate) state: State,
     pub(crate) address: Address,
-    pub(crate) is_lent: bool,
+    pub is_lent: bool,
     pub(crate) releases: Releases,
 }
 

@@ -24,6 +24,8 @@ use crate::{
 pub struct Namespaces {
     all: Vec<Option<Namespace>>,
     version: u64,
+    /// The disks that no client can reach. Only lookups hide them, since other nodes may still copy from them.
+    cut_off: Vec<NamespaceNumber>,
     /// With the version that it shows.
     directory: (u64, Arc<Directory>),
     /// A namespace that opens counts on from here, since its disk may hold this epoch's earlier grants.
@@ -63,9 +65,13 @@ impl Namespaces {
 
     pub fn directory(&mut self) -> Arc<Directory> {
         if self.directory.0 != self.version {
-            self.directory = (self.version, Arc::new(Directory::of(&self.all)));
+            self.directory = (self.version, Arc::new(Directory::of(&self.all, &self.cut_off)));
         }
         self.directory.1.clone()
+    }
+
+    pub fn set_cut_off(&mut self, disks: Vec<NamespaceNumber>) {
+        self.version += u64::from(mem::replace(&mut self.cut_off, disks) != self.cut_off);
     }
 
     pub fn get(&self, number: NamespaceNumber) -> Option<&Namespace> {
@@ -119,6 +125,7 @@ impl Namespaces {
 
     pub fn forget(&mut self, number: NamespaceNumber) {
         self.version += 1;
+        self.cut_off.retain(|&other| other != number);
         if let Some(Namespace { state: State::Serving(serving), .. }) = self.all[number.0 as usize].take() {
             self.past_grants = self.past_grants.max(serving.last_grant);
         }

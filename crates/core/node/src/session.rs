@@ -8,7 +8,7 @@ use kvkeep_protocol::{
     admin::Problem,
     control::{Announce, FromMaster, PrimaryFinder, ToMaster},
     data::{GrantKey, Refusal, Write},
-    limits::{HEARTBEAT, LEASE},
+    limits::{HEARTBEAT, LEASE, SILENT_AFTER},
     mount::{CopyId, Disk, Mark, Mount, MountRefusal, Newest, NodeMessage, NodeOrder, TENURE_PINGS, report},
     probe,
 };
@@ -45,6 +45,8 @@ pub(crate) struct Session {
     copying: usize,
     problems: Vec<Problem>,
     level: Level,
+    /// Once its stop has been announced: until when it waits for the primary's next word.
+    stop_at: Option<Time>,
 }
 
 impl Session {
@@ -68,6 +70,7 @@ impl Session {
             copying: 0,
             problems: Vec::new(),
             level: Level::default(),
+            stop_at: None,
         }
     }
 
@@ -110,10 +113,22 @@ impl Node {
             let on_the_beat = self.session.next_heartbeat + HEARTBEAT;
             self.session.next_heartbeat = if on_the_beat > now { on_the_beat } else { now + HEARTBEAT };
             self.send(NodeMessage::Heartbeat(self.health(now), self.load));
+            self.session.stop_at.into_iter().for_each(|_| self.send(NodeMessage::Stopping));
             self.report_unread();
             self.say_if_leaderless();
         }
         self.session.next_heartbeat
+    }
+
+    /// Asks the primary to have this disk's hot objects copied elsewhere. The disk goes on serving.
+    pub fn announce_stop(&mut self, now: Time) {
+        self.session.stop_at = Some(now + SILENT_AFTER);
+        self.send(NodeMessage::Stopping);
+    }
+
+    /// Whether the copies that [`Self::announce_stop`] asked for are still being made. A primary that does not answer makes none.
+    pub fn is_being_covered(&self, now: Time) -> bool {
+        self.is_open() && self.session.primary.is_some() && self.session.stop_at.is_some_and(|at| now < at)
     }
 
     /// Call it before any master is heard from, and then at least once a second. Only the primary makes use of it.
@@ -289,6 +304,10 @@ impl Node {
                     // The report then starts over.
                     None => self.mount(now),
                 }
+            }
+            NodeOrder::Covering { is_done } => {
+                let wait = if is_done { Duration::ZERO } else { SILENT_AFTER };
+                self.session.stop_at = self.session.stop_at.map(|_| now + wait);
             }
             NodeOrder::Level(level) => self.session.level = level,
             NodeOrder::Ping(ping) if TENURE_PINGS.contains(&ping) => self.tell_every_master(NodeMessage::Pong(ping)),

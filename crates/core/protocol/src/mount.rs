@@ -132,6 +132,8 @@ pub enum NodeMessage {
         token: u64,
         copies: Generations,
     },
+    /// With each heartbeat, while the node waits to stop. Answered by [`NodeOrder::Covering`].
+    Stopping,
 }
 
 /// Which records of another disk a file may have the copies of.
@@ -250,6 +252,10 @@ pub enum NodeOrder {
     },
     /// The cluster's level has risen since the fence.
     Level(Level),
+    /// The primary is having the disk's hot objects copied elsewhere.
+    Covering {
+        is_done: bool,
+    },
 }
 
 /// An idempotent compare-and-swap. It succeeds if `instance` is the current one, or the namespace is unknown, or

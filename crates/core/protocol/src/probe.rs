@@ -61,6 +61,18 @@ pub enum Guard {
     ReserveForKeeps,
     /// Broken: shares are only of the nodes that are up.
     FaultsKeepShares,
+    /// Broken: nothing is copied off a disk that is slow, unreachable or about to stop.
+    IllDisksAreCovered,
+    /// Broken: a slow disk gets its whole share of the puts.
+    IllDisksGetLess,
+    /// Broken: lookups go on naming a disk that no client can reach.
+    CutOffDisksAreHidden,
+    /// Broken: one client's word hides a disk.
+    OneClientHidesNothing,
+    /// Broken: a master that keeps stalling keeps its role and its clients.
+    SlowMastersAreLeft,
+    /// Broken: the primary's role moves on though the stalls move with it.
+    OverloadKeepsPrimary,
     /// Broken: repairs wait behind drains.
     RepairsBeforeDrains,
     /// Broken: an object's copies go to different hosts, in any racks.

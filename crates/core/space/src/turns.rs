@@ -61,7 +61,11 @@ impl<Id: Copy + Ord + Hash> Turns<Id> {
     pub fn set_disks(&mut self, disks: impl IntoIterator<Item = (Id, f64)>) {
         let newcomer = Disk { written: self.clock, ..Disk::default() };
         let disks = disks.into_iter().map(|(id, weight)| {
-            let Disk { written, jitter, .. } = *self.disks.get(&id).unwrap_or(&newcomer);
+            let Disk { mut written, mut jitter, weight: before, .. } = *self.disks.get(&id).unwrap_or(&newcomer);
+            // A disk that has been mended does not sit out the long turn that it took while it was slow.
+            if weight > before / LEAST_SHARE && written > self.clock {
+                (written, jitter) = (self.clock, 0.0);
+            }
             // Writes out of turn count from here.
             (id, Disk { weight, written, jitter, due: written - jitter })
         });

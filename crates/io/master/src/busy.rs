@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     ffi::OsString,
-    fs, io, thread,
+    fs, io, mem, thread,
     time::{Duration, Instant},
 };
 
@@ -25,17 +25,32 @@ pub fn start(threads: &Threads, events: Events, cores: usize, mut spinning: Watc
     threads.spawn("busy", move || {
         let gauge = metrics::gauge!("kvkeep_master_busy_ratio");
         let (mut then, mut before) = (Instant::now(), read_usage());
+        let mut machine_before = read_machine();
         loop {
             thread::sleep(BUSY_PERIOD);
             let (now, after) = (Instant::now(), read_usage());
             spinning.note(spent(&before, &after).filter(|(name, _)| *name == "core").map(|(_, time)| time).sum())?;
+            let machine = read_machine();
+            let stolen = stolen_percent(&mem::replace(&mut machine_before, machine), &machine_before);
             if let Some(busy) = busiest(&before, &after, now - then, cores) {
                 gauge.set(f64::from(busy.percent) / 100.0);
-                events.urgent(Event::Busy(busy));
+                events.urgent(Event::Busy(busy, stolen));
             }
             (then, before) = (now, after);
         }
     })
+}
+
+/// The machine's CPU time by kind. See proc_stat(5).
+fn read_machine() -> Vec<u64> {
+    let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+    stat.split_whitespace().skip(1).take(8).flat_map(str::parse).collect()
+}
+
+/// Stolen time is the eighth kind.
+fn stolen_percent(before: &[u64], after: &[u64]) -> u8 {
+    let spent = Vec::from_iter(after.iter().zip(before).map(|(after, before)| after.saturating_sub(*before)));
+    spent.get(7).map_or(0, |stolen| 100 * stolen / spent.iter().sum::<u64>().max(1)) as u8
 }
 
 /// Leaves out a thread that ends meanwhile.
@@ -81,6 +96,12 @@ mod tests {
         let on = |cores| busiest(&usage([5000, 0, 0]), &usage([5400, 1000, 2000]), Duration::from_secs(2), cores);
         assert_eq!(on(8), Some(Busy { part: "io thread".into(), percent: 50 }));
         assert_eq!(on(2), Some(Busy { part: "CPUs".into(), percent: 85 }));
+    }
+
+    #[test]
+    fn stolen_time_is_a_part_of_all_the_machines() {
+        assert_eq!(read_machine().len(), 8);
+        assert_eq!(stolen_percent(&[100; 8], &[110, 100, 120, 110, 100, 100, 100, 160]), 60);
     }
 
     #[test]

@@ -125,7 +125,7 @@ impl Driver {
                 _ = self.background.snapshots.send(SnapshotTask::Discard(replaced.into()));
             }
             Event::SnapshotWanted => self.master.snapshot_now(),
-            Event::Busy(busy) => self.master.set_busy(now, busy),
+            Event::Busy(busy, stolen) => self.master.set_busy(now, busy, stolen),
             Event::Status(asker) => _ = asker.try_send(self.master.status()),
         }
     }

@@ -36,7 +36,8 @@ pub enum Event {
     IncrementWritten,
     SnapshotLoaded(Box<State>),
     SnapshotWanted,
-    Busy(Busy),
+    /// With the percentage of the CPU time that was stolen.
+    Busy(Busy, u8),
     Status(SyncSender<ClusterStatus>),
 }
 

@@ -9,11 +9,12 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
+    time::{Duration, Instant},
 };
 
 use kvkeep_net::{Endpoint, Role, SecurityArgs};
 use kvkeep_protocol::{Address, GroupList, MAX_GROUPS, limits::HEARTBEAT, parse_rack};
-use kvkeep_units::{parse_rate, parse_size};
+use kvkeep_units::{parse_duration, parse_rate, parse_size};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::{Config, DiskConfig, DiskProblem, DiskState, DiskStatus, Node};
@@ -59,6 +60,12 @@ pub struct Args {
     /// Bytes of bodies a second, each way, such as 500MB [default: no limit]
     #[arg(long, value_name = "SIZE", value_parser = parse_bandwidth)]
     bandwidth: Option<u64>,
+    /// On SIGTERM or SIGINT, serve for up to this long while the hot objects are copied to other nodes. A second signal ends the wait
+    /// [default: stop at once]
+    // A rolling restart then keeps its hits (journal/announced-restarts.md). It is off because whatever sends the signal must be
+    // willing to wait. Turn it on under a service manager, as the systemd unit and the chart do.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    announce_stop: Option<Duration>,
     /// On a trusted fabric: authenticate with TLS, then move bodies without it.
     #[arg(long)]
     plaintext_bodies: bool,
@@ -138,6 +145,15 @@ pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
         }
         node.report_problems();
         thread::sleep(HEARTBEAT / 2);
+    }
+    if let Some(patience) = args.announce_stop {
+        tracing::info!("stopping once the hot objects have copies elsewhere");
+        interrupted.store(false, Relaxed);
+        node.announce_stop();
+        let began = Instant::now();
+        while node.is_being_covered() && began.elapsed() < patience && !interrupted.load(Relaxed) {
+            thread::sleep(HEARTBEAT / 8);
+        }
     }
     Ok(())
 }

@@ -189,6 +189,15 @@ impl Node {
         self.volumes().map(|volume| status(&volume)).collect()
     }
 
+    /// Asks the primary to have the disks' hot objects copied elsewhere.
+    pub(crate) fn announce_stop(&self) {
+        self.volumes().for_each(|volume| volume.step(|node, now| node.announce_stop(now)));
+    }
+
+    pub(crate) fn is_being_covered(&self) -> bool {
+        self.volumes().any(|volume| volume.step(|node, now| node.is_being_covered(now)))
+    }
+
     /// Has the disks that work tell the primary of those that did not open, or have stopped since.
     pub(crate) fn report_problems(&self) {
         let problem = |fate: &Fate| match (fate.served.get(), fate.refusal.get()) {

@@ -97,7 +97,7 @@ impl Process {
         self.finish(Instant::now() + GRACE)
     }
 
-    pub(crate) fn ask_to_stop(&mut self) {
+    pub fn ask_to_stop(&mut self) {
         self.signal(Signal::TERM);
         // Whoever froze it, a frozen process acts on no signal but SIGKILL.
         self.wake();

@@ -2,7 +2,7 @@
 //!
 //! How long that takes is known only afterwards. So there is traffic for the slowest roll, and the replay ends with the roll.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use kvkeep_cluster::{Cluster, Driver};
@@ -11,7 +11,9 @@ use crate::{Args, fault::Fault};
 
 const AWAY: Duration = Duration::from_secs(3);
 /// The traffic allows each node this long to stop and to open its disks.
-const STOP_AND_START: Duration = Duration::from_secs(15);
+const STOP_AND_START: Duration = Duration::from_secs(30);
+/// As in the systemd unit and the chart.
+pub const ANNOUNCE_STOP: (&str, &str) = ("KVKEEP_ANNOUNCE_STOP", "20s");
 
 pub fn longest(args: &Args) -> Duration {
     away(args).saturating_add(STOP_AND_START).saturating_mul(args.nodes.into())
@@ -27,7 +29,8 @@ pub fn run(fault: Fault, cluster: &mut Cluster, args: &Args, driver: &Driver) ->
         if fault == Fault::RollUnannounced {
             cluster.nodes[node].kill();
         } else {
-            cluster.nodes[node].stop();
+            cluster.nodes[node].ask_to_stop();
+            cluster.nodes[node].finish(Instant::now() + STOP_AND_START);
         }
         ensure!(driver.sleep_until(driver.now() + away(args)), "interrupted");
         cluster.nodes[node].start()?;

@@ -84,7 +84,9 @@ impl World {
                 self.bad_master.take_if(|bad| *bad == host && !self.masters[&host].is_copied);
             }
         }
-        if self.plan.racks > 0 && !self.plan.faults.is_empty() && self.rng.random_ratio(1, 3) {
+        if self.plan.has_partial_faults && self.rng.random_ratio(1, 3) {
+            self.strike_partly();
+        } else if self.plan.racks > 0 && !self.plan.faults.is_empty() && self.rng.random_ratio(1, 3) {
             self.strike_a_rack();
         } else if let Some(&fault) = self.plan.faults.choose(&mut self.rng) {
             tracing::info!(?fault);

@@ -57,6 +57,9 @@ struct Args {
     /// Stands the hosts in racks, and strikes whole ones.
     #[arg(long)]
     racks: bool,
+    /// Also starves nodes and masters, cuts nodes off from the clients, and announces stops.
+    #[arg(long)]
+    partial_faults: bool,
     /// Rolls servers to later releases and back, and finishes the upgrades.
     #[arg(long, conflicts_with_all = ["emptied", "neighbour"])]
     upgrades: bool,
@@ -100,7 +103,13 @@ fn main() -> anyhow::Result<ExitCode> {
     let plan = |seed| {
         let plan = Plan { upgrades: args.upgrades, groups: args.groups.into(), ..Plan::from_seed(seed) };
         let plan = if args.lender_first { plan.lender_first() } else { plan };
-        let plan = Plan { pins_often: args.pins, keeps: args.keeps, saves_again: args.save_again, ..plan };
+        let plan = Plan {
+            has_partial_faults: args.partial_faults,
+            pins_often: args.pins,
+            keeps: args.keeps,
+            saves_again: args.save_again,
+            ..plan
+        };
         let plan = Plan { encrypts: args.encrypt, copies_files: args.copy_files, ..plan };
         let plan = if args.packed { plan.packed() } else { plan };
         let plan = if args.racks { plan.in_racks() } else { plan };

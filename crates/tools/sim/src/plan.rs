@@ -84,6 +84,8 @@ pub struct Plan {
     /// All the masters once boot on empty folders.
     pub loses_volumes: bool,
     pub has_false_marks: bool,
+    /// Whether a third of the faults leave a node or a master ill, and not dead.
+    pub has_partial_faults: bool,
     /// Whether half of the puts pin, where else few do, and a prefix may leave its head to be pinned by name.
     pub pins_often: bool,
     /// Whether half of the puts ask to be kept for some seconds, with heads that they only name.
@@ -141,6 +143,7 @@ impl Plan {
             has_neighbour: false,
             loses_volumes: false,
             has_false_marks: false,
+            has_partial_faults: false,
             pins_often: false,
             keeps: false,
             saves_again: false,

@@ -633,3 +633,31 @@ fn a_read_from_a_silent_node_finds_a_copy_whose_disk_has_opened_meanwhile() {
         assert_eq!((stage.end(0, Ok(())).node, stage.statuses(call)), (Some(node(2)), vec![Hit]));
     }
 }
+
+/// B2100.
+#[test]
+fn a_node_that_ignores_a_second_session_is_reported_though_no_call_wants_it_again() {
+    for answers in [true, false] {
+        let mut stage = Stage::new();
+        load(&mut stage, &[1]);
+        stage.wait_ms(905);
+        stage.machine.cancel_all(stage.now);
+        if answers {
+            stage.machine.heard(&node(1), Sign::Pong);
+        }
+        stage.wait_ms(300);
+        assert_eq!(unreachable_lists(&stage), vec![1; usize::from(!answers)]);
+    }
+}
+
+#[test]
+fn a_node_that_does_not_answer_is_tried_ever_more_rarely_and_reported_all_the_while() {
+    let mut stage = Stage::new();
+    load(&mut stage, &[1]);
+    stage.machine.disconnected(stage.now, &node(1), false);
+    stage.machine.cancel_all(stage.now);
+    stage.wait_ms(60_000);
+    (stage.pinged, stage.sent) = Default::default();
+    stage.wait_ms(70_000);
+    assert_eq!((stage.pinged.len(), unreachable_lists(&stage).len()), (10, 70));
+}

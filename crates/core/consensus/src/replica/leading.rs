@@ -114,10 +114,9 @@ impl Consensus {
         if to == Some(&self.config.me) {
             return Ok(());
         }
-        let has_loaded = |who: &Address| self.peers.get(who).is_some_and(|peer| !peer.standing.loading);
         let wanted = || self.members.voters.iter().filter(|who| to.is_none_or(|to| to == *who));
-        let fit = |who: &&Address| has_loaded(who) && self.keeps_up(who);
-        let Some(best) = wanted().filter(fit).max_by_key(|who| self.matched(who)).cloned() else {
+        let Some(best) = wanted().filter(|who| self.can_take_over(who)).max_by_key(|who| self.matched(who)).cloned()
+        else {
             // A standby that has just started says that it is ready a moment before the primary hears so.
             if wanted().any(|who| *who != self.config.me && self.is_reachable(who)) {
                 return Err(Refused::Busy("the standby has not caught up"));
@@ -127,9 +126,18 @@ impl Consensus {
                 None => "no standby is reachable and has caught up".into(),
             }));
         };
-        let until = self.clock + 2 * self.config.timings.election;
+        // Waiting for a backlog costs little, since no proposal could commit before it.
+        let until = self.clock + if self.lags(&best) { 30 } else { 2 } * self.config.timings.election;
         self.as_primary()?.hand_over = Some(HandOver { to: best, until, told: false });
         Ok(())
+    }
+
+    /// On the primary: whether that master is a standby that has caught up. If several standbys all lag, the primary is to blame.
+    pub fn can_take_over(&self, who: &Address) -> bool {
+        let has_loaded = self.peers.get(who).is_some_and(|peer| !peer.standing.loading);
+        let standbys = || self.members.voters.iter().filter(|it| **it != self.config.me);
+        let all_lag = standbys().count() > 1 && standbys().all(|it| self.lags(it));
+        has_loaded && self.members.voters.contains(who) && (self.keeps_up(who) || all_lag && self.is_live(who))
     }
 
     pub(super) fn as_primary(&mut self) -> Result<&mut Leading, Refused> {

@@ -2,7 +2,6 @@
 
 pub(super) mod clashes;
 pub(super) mod damage;
-pub(super) mod drives;
 pub(super) mod leases;
 pub(super) mod mounts;
 mod moved;

@@ -26,14 +26,17 @@ use std::{collections::BTreeSet, time::Duration};
 
 use kvkeep_catalog::Catalog;
 use kvkeep_consensus::Attendance;
-use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::{ConnectionId, NamespaceId, Time, admin::AdminReply};
+use kvkeep_namespace::{Namespace, Namespaces};
+use kvkeep_protocol::{
+    ConnectionId, NamespaceId, Time,
+    admin::{AdminReply, NamespaceState},
+};
 
 use self::{
     admin::Admin,
     census::Census,
     copies::{Copies, relief::Relief},
-    disks::{drives::Drives, leases::Leases, mounts::Mounts, opening::Openings},
+    disks::{leases::Leases, mounts::Mounts, opening::Openings},
     handover::Handover,
     history::{removals::Removals, roll_call::RollCall, seating::Seating, witnesses::Witnesses},
     pinning::Pins,
@@ -57,6 +60,10 @@ use crate::{
 
 /// How often leases, reservations and placement weights are looked over.
 const ROUND: Duration = Duration::from_millis(50);
+/// After a promotion, a node that is up has mounted by then. A dead one holds up no announcement for longer.
+const MOUNTS_ARRIVE_WITHIN: Duration = Duration::from_millis(20);
+/// Nor does a slow one beyond this, which leaves a load that waits for the announcement some of its 100 ms.
+const LONGEST_OPENING: Duration = Duration::from_millis(80);
 
 pub(crate) struct Primary {
     pub reads: Reads,
@@ -64,7 +71,6 @@ pub(crate) struct Primary {
     mounts: Mounts,
     openings: Openings,
     leases: Leases,
-    drives: Drives,
     placement: Placement,
     declined: Declined,
     admission: Admission,
@@ -74,7 +80,7 @@ pub(crate) struct Primary {
     copies: Copies,
     relief: Relief,
     sweeps: Sweeps,
-    handover: Handover,
+    pub handover: Handover,
     purges: Purges,
     admin: Admin,
     briefer: Briefer,
@@ -87,6 +93,7 @@ pub(crate) struct Primary {
     namesakes_version: u64,
     /// Connections that closed since the last flush.
     closed: BTreeSet<ConnectionId>,
+    promoted: Time,
     last_round: Time,
     census: Census,
 }
@@ -102,7 +109,6 @@ impl Primary {
             mounts: Mounts::new(secret),
             openings: Openings::default(),
             leases: Leases::default(),
-            drives: Drives::default(),
             placement: Placement::new(hash_seed),
             declined: Declined::new(hash_seed),
             admission: Admission::default(),
@@ -122,6 +128,7 @@ impl Primary {
             seen_version: None,
             namesakes_version: 0,
             closed: BTreeSet::new(),
+            promoted: now,
             last_round: now,
             census: Census::default(),
         };
@@ -147,6 +154,16 @@ impl Primary {
     /// Returns whether the witnesses have stored the change at this index of the log. If not, it asks them to.
     pub fn witness_change_of_masters(&mut self, cx: &mut Context, index: u64) -> bool {
         self.witnesses.store_on_majority(cx, &self.namespaces, index)
+    }
+
+    /// Whether this primary is new, and a node that has mounted has yet to open, or others may be about to mount.
+    pub fn is_opening(&self, now: Time) -> bool {
+        let is_awaited = |disk: &Namespace| disk.link.is_some() || now < self.promoted + MOUNTS_ARRIVE_WITHIN;
+        now < self.promoted + LONGEST_OPENING
+            && self
+                .namespaces
+                .iter()
+                .any(|(_, it)| !it.is_lent && it.state() == NamespaceState::Quarantined && is_awaited(it))
     }
 
     pub fn source(&mut self) -> Source {

@@ -1,7 +1,7 @@
 //! The order in which connections hear of a change in a master's role.
 //!
-//! Telling thousands at once would hold up the fences that end a promotion's quarantine. So nodes hear at once, then the
-//! clients that have said they are waiting, and the idle ones at leisure. No call's wait then grows with the idle clients.
+//! Telling thousands at once would hold up the fences that end a promotion's quarantine. So nodes hear at once. When their disks
+//! are open, so do the clients that have said they are waiting, and the idle ones at leisure. No call's wait then grows with the idle clients.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},

@@ -28,6 +28,8 @@ pub enum ToPeer {
     DefaultRecordLimit(u64),
     /// From the primary: the deputies that every member knows of.
     Deputies(Vec<NamespaceId>),
+    /// For what percentage of the last half second the sender was stalled.
+    Stalled(u8),
 }
 
 impl Master {
@@ -40,6 +42,7 @@ impl Master {
             ToPeer::Uses(uses) => self.lookups.add_uses(uses),
             ToPeer::Rack(rack) => self.master_racks.heard(from, rack),
             ToPeer::DefaultRecordLimit(records) => self.record_limit.heard(from, records),
+            ToPeer::Stalled(percent) => self.health.heard(now, from, self.consensus.primary() == Some(from), percent),
             ToPeer::Busy(busy) => self.slack.heard(now, from, busy),
         }
         self.drop_stale_briefings();
@@ -50,6 +53,22 @@ impl Master {
         let Some(index) = self.consensus.unwitnessed_change() else { return };
         if self.as_primary(now, |primary, cx| primary.witness_change_of_masters(cx, index)) == Some(true) {
             self.consensus.witnessed(index);
+        }
+    }
+
+    /// Tells the others of this master's stalls. A primary that is slow hands over.
+    pub(crate) fn review_health(&mut self, now: Time) {
+        let me = &self.config.consensus.me;
+        let Some(percent) = self.health.tick(now, self.slack.percent(me)) else { return };
+        self.health.heard(now, me, self.consensus.primary() == Some(me), percent);
+        for to in self.consensus.peers() {
+            self.out.effects.push(Effect::SendToPeer { to, message: ToPeer::Stalled(percent) });
+        }
+        if let Role::Primary(_) = self.role
+            && let Some(to) = self.health.successor(now, me, |who| self.consensus.can_take_over(who))
+        {
+            tracing::warn!(%to, "this master keeps stalling, so it hands over");
+            self.as_primary(now, |primary, cx| primary.handover.prepare(cx, None, Some(to)));
         }
     }
 

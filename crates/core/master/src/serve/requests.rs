@@ -138,9 +138,6 @@ impl Master {
             }
         } else {
             self.traffic.asked(request.batch_len());
-            if let Request::Slow(reads) = &request {
-                self.slow_disks.report(&self.lookups.read(), tenant, reads);
-            }
             self.group.keys += match &request {
                 Request::Reserve(it) => request.batch_len().min(MOST_KEYS_OF_RUN * it.objects.len()).max(1),
                 _ => request.batch_len().max(1),
@@ -225,7 +222,9 @@ impl Master {
         if begun.is_err() {
             self.as_primary(now, |primary, _| primary.handover_refused());
         }
-        self.out.answer(caller, reply_to_begun(begun));
+        if let Some(caller) = caller {
+            self.out.answer(caller, reply_to_begun(begun));
+        }
         true
     }
 }

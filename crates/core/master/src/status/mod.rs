@@ -6,7 +6,6 @@ pub(crate) mod master_racks;
 pub(crate) mod misses;
 pub(crate) mod reports;
 pub(crate) mod slack;
-pub(crate) mod slow_disks;
 pub(crate) mod status_reads;
 pub(crate) mod succession;
 
@@ -51,7 +50,7 @@ impl Master {
         problems.extend(self.advice_on_used_disks().map(|advice| Problem::new("masters_stuck", "disks", advice)));
         if let Role::Primary(primary) = &self.role {
             primary.problems(catalog, &mut problems);
-            problems.extend(self.slow_disks.problems(catalog));
+            problems.extend(self.health.problems());
             problems.extend(self.reports.problem());
             problems.extend(self.slack.problems());
             problems.extend(self.waiting_quotas(catalog));

@@ -1,4 +1,4 @@
-//! How busy each master says that it is. It only informs operators, and steers nothing.
+//! How busy each master says that it is.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -24,8 +24,9 @@ pub(crate) struct Slack {
 }
 
 impl Master {
-    /// Call every [`BUSY_PERIOD`].
-    pub fn set_busy(&mut self, now: Time, busy: Busy) {
+    /// Call every [`BUSY_PERIOD`], with the part of that time which the machine's host gave to others.
+    pub fn set_busy(&mut self, now: Time, busy: Busy, stolen_percent: u8) {
+        self.health.stolen_percent = stolen_percent;
         if let (Role::Standby, Some(primary)) = (&self.role, self.consensus.primary()) {
             self.out.effects.push(Effect::SendToPeer { to: primary.clone(), message: ToPeer::Busy(busy.clone()) });
         }
@@ -42,6 +43,10 @@ impl Slack {
 
     pub fn tick(&mut self, now: Time) {
         self.reports.retain(|_, report| now - report.heard < STALE_AFTER);
+    }
+
+    pub fn percent(&self, master: &Address) -> u8 {
+        self.reports.get(master).map_or(0, |report| report.busy.percent)
     }
 
     pub fn of(&self, master: &Address) -> Option<Busy> {

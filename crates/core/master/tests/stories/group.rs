@@ -215,6 +215,24 @@ fn a_replaced_witness_keeps_its_seat_until_every_master_has_stored_that() {
 }
 
 #[test]
+fn a_primary_hands_over_if_its_host_steals_its_time_and_not_if_all_hosts_do() {
+    for stolen_from_standbys in [2, 60] {
+        let mut group = Group::new();
+        let (old, now) = (group.primary(), Time(group.now));
+        for nth in 0..3 {
+            let stolen = if nth == old { 60 } else { stolen_from_standbys };
+            group.master(nth).set_busy(now, Busy { part: "core thread".into(), percent: 70 }, stolen);
+        }
+        group.pass_ms(1600);
+        assert_eq!(group.primary() != old, stolen_from_standbys == 2);
+        group.pass_ms(3000);
+        let problems = group.master(group.primary()).status().problems;
+        let named = Vec::from_iter(problems.into_iter().filter(|it| it.kind == "master_slow").map(|it| it.subject));
+        assert_eq!(named, Vec::from_iter((stolen_from_standbys == 2).then(|| address(old).to_string())));
+    }
+}
+
+#[test]
 fn the_commands_of_0_5_0_recover_no_master() {
     let mut group = Group::new();
     let lone = group.primary();

@@ -8,6 +8,7 @@ mod crowd;
 mod eviction;
 mod fair_turns;
 mod group;
+mod health;
 mod keeps;
 mod lagging_policy;
 mod lasting_pins;

@@ -117,7 +117,7 @@ fn a_master_is_a_problem_while_it_stays_saturated_and_not_after_one_burst() {
     let mut stage = Stage::with_nodes(1);
     let mut run = |seconds, percent| {
         for _ in 0..seconds {
-            stage.master.set_busy(Time(stage.now), Busy { part: "core thread".into(), percent });
+            stage.master.set_busy(Time(stage.now), Busy { part: "core thread".into(), percent }, 0);
             stage.pass_ms(1000);
         }
         let status = stage.master.status();

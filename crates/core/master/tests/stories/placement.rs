@@ -9,7 +9,7 @@ use crate::stage::*;
 const MIB: u64 = 1 << 20;
 
 /// Disk `n` belongs to node `n / disks_each`.
-fn fleet(nodes: u128, disks_each: u128, disk_bytes: u64, configure: fn(&mut kvkeep_master::Config)) -> Stage {
+pub fn fleet(nodes: u128, disks_each: u128, disk_bytes: u64, configure: fn(&mut kvkeep_master::Config)) -> Stage {
     let mut stage = Stage::new(0, configure);
     for disk in 0..nodes * disks_each {
         stage.add_disk(disk.into(), disk_bytes, 1 << 16);

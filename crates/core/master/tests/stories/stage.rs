@@ -79,6 +79,8 @@ pub struct Stage {
     pub held: Vec<Job>,
     /// Orders for disks that are not among `nodes`.
     pub unobeyed: Vec<(NamespaceId, NodeOrder)>,
+    /// The connections that have been told that this master leads.
+    pub told: BTreeSet<ConnectionId>,
     pub to_peers: Vec<(Address, ToPeer)>,
     /// The clients that reach every disk that they are asked to try.
     pub reaching: Vec<ConnectionId>,
@@ -132,6 +134,7 @@ impl Stage {
             hold_jobs: false,
             held,
             unobeyed: Vec::new(),
+            told: BTreeSet::new(),
             to_peers: Vec::new(),
             reaching: Vec::new(),
             hold_log: false,
@@ -350,6 +353,7 @@ impl Stage {
                 }
                 Effect::LoadSnapshot(job) => drop(self.master.snapshot_loaded(job.run(&self.snapshots).unwrap())),
                 Effect::SendToPeer { to, message } => self.to_peers.push((to, message)),
+                Effect::Send(link, FromMaster::Announce(Announce { leads: Some(_), .. })) => _ = self.told.insert(link),
                 Effect::Send(link, FromMaster::Node(id, order)) => self.obey(link, id, order),
                 Effect::Send(client, FromMaster::TryToReach(disk, at)) if self.reaching.contains(&client) => {
                     self.post(client, Request::Reached(disk, at));

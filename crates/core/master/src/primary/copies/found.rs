@@ -131,7 +131,7 @@ impl Found {
     pub fn drop_surplus(&self, cx: &mut Context, parts: &mut Parts, name: Name, required: usize) {
         let draining = if self.drains_second_rack(cx, parts, name) { &[][..] } else { &self.draining };
         let (catalog, has_racks) = (cx.catalog, parts.has_racks(cx));
-        let (evictions, reach) = (&mut *parts.evictions, &parts.placement.reachability);
+        let (evictions, reach) = (&mut *parts.evictions, &parts.placement.health.reachability);
         let mut others = Vec::from_iter(self.readable.iter().copied().filter(|slot| !self.draining.contains(slot)));
         let adds_rack = |kept: &[Slot], slot| {
             let rack = |slot| disk_of(catalog, slot).failure_domain();

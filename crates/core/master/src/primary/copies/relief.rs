@@ -132,7 +132,7 @@ pub(crate) fn drop_unread(
     let can_take_over = readable.len() == required + 1
         && reading(disk) < SATURATED
         && catalog.namespace(disk).mounted.owner.is_none()
-        && !placement.reachability.is_in_doubt(cx.now, disk);
+        && !placement.health.reachability.is_in_doubt(cx.now, disk);
     // An object that moved to another rack would leave its prefix, or join its other copy.
     let is_near = |slot| disk_of(catalog, slot).rack() == disk_of(catalog, unread).rack();
     let saturated = readable.iter().copied().find(|&slot| reading(home(slot)) >= 1.0 && is_near(slot));

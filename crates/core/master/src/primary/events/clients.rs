@@ -64,15 +64,15 @@ impl Primary {
                 self.abort(tenant, &objects);
                 self.reads.push(cx, Read::Abort(tenant, objects));
             }
-            Request::Slow(_) => {}
-            Request::ShutOut => self.placement.reachability.shut_out(cx.now, caller.connection),
-            Request::Reached(disk, at) => self.placement.reachability.reached(cx.catalog, tenant, disk, &at),
+            Request::Slow(reads) => self.placement.health.late_reads(cx.catalog, (tenant, caller.connection), &reads),
+            Request::ShutOut => self.placement.health.reachability.shut_out(cx.now, caller.connection),
+            Request::Reached(disk, at) => self.placement.health.reachability.reached(cx.catalog, tenant, disk, &at),
             Request::Unsaved(blocks) => {
                 self.admission.fell_short(tenant);
                 grants::unsaved(cx, tenant, &blocks);
             }
             Request::Unreachable(disks) => {
-                self.placement.reachability.report(cx.now, cx.catalog, caller.connection, tenant, &disks);
+                self.placement.health.reachability.report(cx.now, cx.catalog, caller.connection, tenant, &disks);
                 // A client tries only a few addresses at a time, and these would keep a node that is back waiting.
                 let is_there = |(id, address): &(NamespaceId, Address)| {
                     cx.catalog.namespace_number(*id).is_some_and(|number| {
@@ -97,7 +97,10 @@ impl Primary {
     }
 
     pub fn ask_clients(&mut self, cx: &mut Context, connections: &BTreeMap<ConnectionId, Principal>) {
-        self.placement.reachability.ask_others(cx, connections);
+        self.placement
+            .health
+            .reachability
+            .ask_others(cx.now, cx.catalog, connections, |client, ask| cx.out.send(client, ask));
     }
 
     pub(super) fn reserve(&mut self, cx: &mut Context, mut asked: Reserving) {

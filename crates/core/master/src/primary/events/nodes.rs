@@ -6,7 +6,7 @@ use kvkeep_catalog::{
 use kvkeep_protocol::{
     ConnectionId, NamespaceId, TenantId,
     limits::MAX_BATCH,
-    mount::{CopyId, NodeMessage},
+    mount::{CopyId, NodeMessage, NodeOrder},
     probe,
 };
 
@@ -35,9 +35,10 @@ impl Primary {
         let current = linked.map(|number| catalog.namespace(number).mounted.mount);
         // A drive that has failed loses its lease and so its link, and its node goes on saying why.
         if let NodeMessage::Heartbeat(health, load) = &message
-            && catalog.namespace_number(id).is_some_and(|number| catalog.namespace(number).mounted.owner == owner)
+            && let Some(number) =
+                catalog.namespace_number(id).filter(|&it| catalog.namespace(it).mounted.owner == owner)
         {
-            self.drives.heard(cx.now, id, *health, load);
+            self.placement.health.heartbeat(cx.now, number, *health, load);
         }
         match message {
             _ if catalog.kept_disk(id).is_none_or(|it| it.owner != owner) => {}
@@ -124,6 +125,10 @@ impl Primary {
                 self.placement.parked.is_due |= self.placement.pings.heard(cx.now, number);
                 self.mounts.ponged(cx, link, ping);
                 self.openings.ponged(cx, namespaces, &mut self.sweeps, number, ping);
+            }
+            (NodeMessage::Stopping, Some(number)) => {
+                let is_done = self.placement.health.stopping(cx.now, number);
+                cx.out.order(link, id, NodeOrder::Covering { is_done });
             }
             (NodeMessage::Witnessed(mark), Some(_)) => self.witnesses.witnessed(catalog, id, mark),
             (NodeMessage::Erased(below), Some(number)) => self.purges.erased(cx, number, below),

@@ -54,7 +54,7 @@ impl Primary {
             AdminRequest::PurgeOnce(tenant, ticket) => {
                 self.admin.purge_once(cx, &mut self.namespaces, caller, tenant, ticket)
             }
-            AdminRequest::HandOver(to) => self.handover.prepare(cx, caller, to),
+            AdminRequest::HandOver(to) => self.handover.prepare(cx, Some(caller), to),
             #[cfg(feature = "next-release")]
             AdminRequest::Note(_) if cx.catalog.level() < Level::SUPPORTED => {
                 let why = format!("a note needs {}: run `kvkeep upgrade finish`", Level::SUPPORTED);
@@ -70,7 +70,7 @@ impl Primary {
         self.admin.raise_level(cx, caller, to, skip_dormant);
     }
 
-    pub fn due_handover(&mut self, cx: &mut Context) -> Option<(Caller, Option<Address>)> {
+    pub fn due_handover(&mut self, cx: &mut Context) -> Option<(Option<Caller>, Option<Address>)> {
         self.handover.take_due(cx, self.reservations.len())
     }
 
@@ -139,9 +139,8 @@ impl Primary {
         self.roll_call.problems(catalog, problems);
         Seating { catalog, namespaces: &self.namespaces }.problems(problems);
         problems.extend(self.witnesses.problem());
-        self.drives.problems(catalog, problems);
+        self.placement.health.problems(catalog, problems);
         self.copies.problems(catalog, &self.namespaces, problems);
-        problems.extend(self.placement.reachability.problems(catalog));
         self.openings.problems(self.last_round, &self.namespaces, problems);
         purges::problems(catalog, problems);
     }

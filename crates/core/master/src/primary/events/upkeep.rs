@@ -41,7 +41,8 @@ impl Primary {
         let gap = cx.now - self.last_round;
         if gap >= ROUND {
             self.last_round = cx.now;
-            self.drives.review(cx.now);
+            self.placement.health.review(cx.now, cx.catalog);
+            self.namespaces.set_cut_off(self.placement.health.reachability.cut_off(cx.now, cx.catalog).collect());
             self.leases.review(cx, &mut self.namespaces, gap);
             self.openings.review();
             if mem::replace(&mut self.namesakes_version, self.namespaces.version()) != self.namesakes_version {
@@ -84,6 +85,7 @@ impl Primary {
             let closed = mem::take(&mut self.closed);
             self.namespaces.unlink(&closed);
             self.mounts.closed(&closed);
+            closed.iter().for_each(|&client| self.placement.health.reachability.closed(client));
             self.reads.withdraw(&closed);
             self.placement.parked.end(cx, |asked| closed.contains(&asked.caller.connection));
             self.cancel_reservations(|reservation| closed.contains(&reservation.connection));

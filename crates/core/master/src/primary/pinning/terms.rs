@@ -119,7 +119,7 @@ impl Pins {
         for (number, namespace, disk) in disks.filter(|(.., disk)| disk.owner.is_none() && !disk.is_witness_only()) {
             let is_cut_off = || {
                 namespace.writable(disk).is_some()
-                    && writer.is_some_and(|it| placement.reachability.is_reported_by(it, number))
+                    && writer.is_some_and(|it| placement.health.reachability.is_reported_by(it, number))
             };
             has_nodes = has_nodes || takes_puts_soon(namespace, disk) && !is_cut_off();
             if hosts.len() < MAX_COPIES && namespace.writable(disk).is_some() && !hosts.contains(&&disk.disk.host) {

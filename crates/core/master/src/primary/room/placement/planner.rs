@@ -326,8 +326,7 @@ impl Placement {
         while draft.steps.len() < put.copies {
             let homes = Few::from_iter(draft.steps.iter().map(|step| step.home));
             let need = put.need.after(&homes);
-            let mut search =
-                Search::new(cx, namespaces, &self.pools, &self.reachability, &self.queue, &need).of(waiter);
+            let mut search = Search::new(cx, namespaces, &self.pools, &self.health, &self.queue, &need).of(waiter);
             let Choice { first, earlier, room, awaits_room } = search.choose(waiter.steps.get(homes.len()).copied())?;
             let step_to = |home| earlier.filter(|step| step.home == home).unwrap_or(Step::to(home));
             if let Some(home) = room {
