@@ -49,12 +49,12 @@ pub enum Request {
     /// A node and this client don't accept each other's credentials, so its next [`Self::Unreachable`] says nothing of other
     /// clients. Not answered.
     ShutOut,
-    /// At any master: some of a prompt's keys, head first, from a client that is choosing among groups. Answered at once by
-    /// [`Reply::Probed`].
-    Probe(Vec<KeyDigest>),
     /// What a request from a later release is read as. Answered by [`Reply::Unsupported`].
     #[wire(unknown)]
     Unknown(String),
+    /// At any master: some of a prompt's keys, head first, from a client that is choosing among groups. Answered at once by
+    /// [`Reply::Probed`].
+    Probe(Vec<KeyDigest>),
 }
 
 /// How long a [`Request::Waiting`] holds, at least.
@@ -110,10 +110,10 @@ pub enum Reply {
     Calm,
     /// In order, each for so many keys. For a `prefix`, they end with the first key that is not kept.
     Kept(Vec<(Kept, u32)>),
-    Probed(Probed),
     /// The master does not know the request, or the client does not know the reply. So it may have taken effect.
     #[wire(unknown)]
     Unsupported(String),
+    Probed(Probed),
 }
 
 /// A hint. It may be out of date.
@@ -123,8 +123,18 @@ pub struct Probed {
     pub held: u8,
     /// The bytes of its disks that take saves.
     pub capacity: u64,
-    /// The bytes that it has saved, of which half are forgotten every 20 seconds.
+    /// The bytes that it has saved, which are [forgotten by degrees](Self::part_remembered).
     pub recent_writes: u64,
+}
+
+impl Probed {
+    /// A new group draws more than its share of saves for a part of this time.
+    const HALF_LIFE: Duration = Duration::from_secs(20);
+
+    /// How much of a write still counts after so long.
+    pub fn part_remembered(after: Duration) -> f64 {
+        0.5f64.powf(after.div_duration_f64(Self::HALF_LIFE))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Wire)]
@@ -235,9 +245,9 @@ pub struct Reserve {
     /// The depth of each run that is deeper than its [`Link`] can say, by its first key.
     #[wire(added)]
     pub great_depths: Vec<(KeyDigest, u32)>,
-    /// Later runs of the first object's chain may be stored, so its client would ask again after [`Reserved::Declined`].
+    /// The client knows [`Reserved::ParentEvicted`], which those of 0.5.0 do not.
     #[wire(added)]
-    pub fills_gap: bool,
+    pub names_gaps: bool,
     /// The client has seen the first object's parent stored, so the chain is declined if that is missing.
     #[wire(added)]
     pub counts_on_parent: bool,
@@ -278,7 +288,7 @@ impl Reserve {
             beside: None,
             will_keep: false,
             great_depths: Vec::new(),
-            fills_gap: false,
+            names_gaps: false,
             counts_on_parent: false,
         }
     }
@@ -380,7 +390,7 @@ pub enum Reserved {
         blocks: Vec<BlockState>,
         most: u16,
     },
-    /// It is declined, and asking again would not help. Only for a request that [fills a gap](Reserve::fills_gap).
+    /// It is declined, and asking again would not help. Only for a request that [names gaps](Reserve::names_gaps).
     ParentEvicted,
 }
 
