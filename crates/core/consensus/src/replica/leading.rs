@@ -126,18 +126,15 @@ impl Consensus {
                 None => "no standby is reachable and has caught up".into(),
             }));
         };
-        // Waiting for a backlog costs little, since no proposal could commit before it.
-        let until = self.clock + if self.lags(&best) { 30 } else { 2 } * self.config.timings.election;
+        let until = self.clock + 2 * self.config.timings.election;
         self.as_primary()?.hand_over = Some(HandOver { to: best, until, told: false });
         Ok(())
     }
 
-    /// On the primary: whether that master is a standby that has caught up. If several standbys all lag, the primary is to blame.
+    /// On the primary: whether that master is a standby that has caught up.
     pub fn can_take_over(&self, who: &Address) -> bool {
         let has_loaded = self.peers.get(who).is_some_and(|peer| !peer.standing.loading);
-        let standbys = || self.members.voters.iter().filter(|it| **it != self.config.me);
-        let all_lag = standbys().count() > 1 && standbys().all(|it| self.lags(it));
-        has_loaded && self.members.voters.contains(who) && (self.keeps_up(who) || all_lag && self.is_live(who))
+        has_loaded && self.members.voters.contains(who) && self.keeps_up(who)
     }
 
     pub(super) fn as_primary(&mut self) -> Result<&mut Leading, Refused> {

@@ -45,19 +45,6 @@ fn it_is_named_and_not_ready_until_it_has_caught_up() {
     assert_eq!(world.elections, 1);
 }
 
-#[test]
-fn a_primary_whose_own_link_makes_every_standby_lag_can_hand_over() {
-    let mut world = World::healthy(3);
-    let (primary, standby) = (world.primary().unwrap(), world.standby());
-    world.proposal_bytes = 4000;
-    world.narrow.extend((0..3).map(|to| ((primary, to), (NARROW_BYTES_PER_MS, 0))));
-    let all_lag = |world: &mut World| (0..3).all(|it| it == primary || world.consensus(primary).lags(&address(it)));
-    world.wait_until("both to lag", all_lag);
-    world.load = 0.0;
-    assert_eq!(world.consensus(primary).hand_over(Some(&address(standby))), Ok(()));
-    world.wait_until("the handover", |world| world.primary() == Some(standby));
-}
-
 /// K12. The next heartbeats wait behind megabytes of the log.
 #[test]
 fn it_is_named_while_what_was_sent_before_its_link_slowed_is_still_crossing() {
