@@ -122,6 +122,13 @@ def assert_feeds_the_dashboard(metrics):
     assert [pattern for pattern in patterns if not re.search(rf"^{pattern}[{{ ]", metrics, re.M)] == []
 
 
+def state_in(metrics):
+    """The labels of the gauge `kvkeep_state` on an engine's page, or None before its first report."""
+    lines = re.findall(r"^\w+:kvkeep_state{(.*)} 1\.0$", metrics, re.M)
+    assert len(lines) <= 1, lines
+    return next((tuple(re.search(f'{name}="(.*?)"', it)[1] for name in ("state", "reason")) for it in lines), None)
+
+
 class Cluster(LocalCluster):
     def __init__(self, folder, nodes=2, disk_size="512MiB", racks=0):
         self.folder, self._claims = Path(folder), []
@@ -336,6 +343,9 @@ class Vllm:
 
     def metrics(self):
         return self._call("/metrics")
+
+    def state(self):
+        return state_in(self.metrics())
 
     def metric(self, name, label=""):
         values = re.findall(rf"^vllm:{name}{{.*{label}.*}} (\S+)$", self.metrics(), re.M)

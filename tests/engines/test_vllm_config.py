@@ -104,6 +104,31 @@ def test_each_fact_of_the_model_makes_another_key(config):
     assert len(set(keys)) == len(keys)
 
 
+def test_a_setting_counts_as_its_default_only_where_it_changes_nothing(config, tmp_path):
+    def key(load_format="auto", cache_dtype="auto"):
+        config.load_config.load_format, config.cache_config.cache_dtype = load_format, cache_dtype
+        return identity.model_keyspace(config, "weights")
+
+    config.model_config.dtype, config.model_config.model = torch.bfloat16, str(tmp_path)
+    (tmp_path / "model.safetensors").touch()
+    assert key() == key("safetensors") == key("runai_streamer") == key(cache_dtype="bfloat16")
+    assert key() not in (key("pt"), key("mistral"), key(cache_dtype="float16"))
+    # The loaders would now choose different files, and a quantised checkpoint may name a type for its KV cache.
+    (tmp_path / "consolidated.safetensors").touch()
+    config.model_config.quantization = "fp8"
+    assert len({key(), key("safetensors"), key("runai_streamer"), key(cache_dtype="bfloat16")}) == 4
+
+
+def test_a_plug_in_that_is_not_allowed_makes_another_key(config, monkeypatch):
+    entry = importlib.metadata.EntryPoint("kernels", "other_kernels:register", "vllm.general_plugins")
+    monkeypatch.setattr("kvkeep.adapter.facts._plugins", lambda group: [entry])
+    keys = [model_key(config)]
+    for allowed in "kernels", "kvkeep,kernels", "kvkeep":
+        monkeypatch.setenv("VLLM_PLUGINS", allowed)
+        keys.append(model_key(config))
+    assert keys[0] == keys[1] == keys[2] != keys[3]
+
+
 def test_what_a_worker_in_the_schedulers_process_writes_changes_no_key(config):
     before = model_key(config)
     config.model_config.hf_config._attn_implementation = config.model_config.hf_config._experts_implementation = "vllm"

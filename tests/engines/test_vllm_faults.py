@@ -163,9 +163,11 @@ def test_a_server_that_starts_without_masters_says_so_once(cluster, server):
             assert late.log().count("nothing is cached") == 1
             assert f"can't reach {cluster.masters}" in late.log()
             assert "Traceback" not in late.log()
+            assert late.state() == ("off", "masters_unreachable")
         finally:
             cluster.start()
         assert_recovers(late, prompt, expected)
+        assert late.state() == ("sharing", "none")
 
 
 def test_a_hit_behind_a_slow_link_is_recomputed_and_a_local_one_is_not(slow_cluster, tmp_path):

@@ -43,10 +43,12 @@ def test_a_worker_extension_ends_caching_unless_it_is_named(tmp_path, cluster, o
         expected, loaded = plain.ask(PROMPT)
         assert (loaded, cluster.objects() - before) == (0, set())
         assert len(re.findall(OWN_CODE, plain.log())) == 1
+        assert plain.state() == ("off", "unidentified_code")
     with serve(tmp_path, named, model, *flags, first={}, second={}) as (first, second):
         assert_shares(first, second, CACHED)
         assert_same(second.complete(PROMPT), expected)
         assert "caches nothing" not in first.log()
+        assert first.state() == ("sharing", "none")
 
 
 @pytest.mark.parametrize("method", ["awq", "gptq"])
@@ -60,10 +62,12 @@ def test_servers_of_one_quantised_checkpoint_share(tmp_path, options, method):
 def test_hosts_share_whatever_their_launchers_and_their_operator_have_set(tmp_path, options):
     host = {"HF_HUB_OFFLINE": "0", "VLLM_ELASTIC_EP_DRAIN_REQUESTS": "1", "VLLM_SKIP_P2P_CHECK": "0"}
     host |= {"VLLM_DEEPEP_LOW_LATENCY_USE_MNNVL": "1", "VLLM_USE_RUST_FRONTEND": "0", "VLLM_OUR_RACK": "7"}
+    host |= {"VLLM_PLUGINS": "kvkeep", "VLLM_ENDPOINT": "decode"}
     options |= {"harmless": ["VLLM_OUR_*", "config.additional_config['pod']"]}
     model, flags = models.llama(tmp_path / "model"), (*FLAGS, "--model-impl", "transformers", "--additional-config")
     first = Vllm(tmp_path / "1.log", options, *flags, '{"pod": 1}', model=model, threads=1)
-    second = Vllm(tmp_path / "2.log", options, *flags, '{"pod": 2}', model=model, threads=1, env=host)
+    loader = ("--load-format", "safetensors", "--model-loader-extra-config", '{"enable_multithread_load": true}')
+    second = Vllm(tmp_path / "2.log", options, *flags, '{"pod": 2}', *loader, model=model, threads=1, env=host)
     with together(first, second):
         assert_shares(first, second, CACHED)
 

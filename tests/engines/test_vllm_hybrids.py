@@ -94,6 +94,7 @@ def test_a_model_that_the_cpus_rope_kernel_gets_wrong_is_not_saved(tmp_path, opt
             server.post("/reset_prefix_cache")
         assert server.metric("kvkeep_saved_objects_total") == 0
         assert server.log().count("RUNNING WITHOUT THE CACHE, as vLLM's CPU kernel for RoPE") == 1
+        assert server.state() == ("off", "unsupported_setup")
 
 
 def test_mamba_hybrid(tmp_path, named):

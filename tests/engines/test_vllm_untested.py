@@ -59,6 +59,10 @@ def prefetch(version="1", **payload):
     return KvHintAction("action", "kvkeep.prefetch", version, payload)
 
 
+def reasons(llm):
+    return [it.labels["reason"] for it in llm.get_metrics() if it.name == "vllm:kvkeep_state" and it.value]
+
+
 def count(llm, name):
     return sum(metric.value for metric in llm.get_metrics() if metric.name == f"vllm:kvkeep_{name}")
 
@@ -67,6 +71,7 @@ def test_it_runs_without_the_cache_and_says_so(model, cluster, options, caplog):
     with running(model, options | {"try_release": "0.98.0"}) as llm:
         answer, _ = ask(llm, PROMPT)
         assert (len(answer), ask(llm, PROMPT)) == (4, (answer, 0))
+        assert reasons(llm) == ["untested_release"]
     assert re.search("WITHOUT THE CACHE. kvkeep is tested with vLLM 0.32.0, .*, and this is 0.99.0", caplog.text)
     assert not cluster.objects()
     assert "kvkeep.vllm.connector" not in sys.modules
@@ -76,6 +81,7 @@ def test_it_can_be_tried_and_follows_a_routers_hints(model, options, tmp_path, c
     options |= {"try_release": "0.99.0"}
     with running(model, options) as elsewhere:
         expected = [ask(elsewhere, prompt, salt="user")[0] for prompt in (PROMPT, OTHER)]
+        assert reasons(elsewhere) == ["none"]
     assert "TRYING AN UNTESTED RELEASE" in caplog.text
 
     origins, loaded = set(), Costs.loaded

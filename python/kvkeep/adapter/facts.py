@@ -112,10 +112,13 @@ class Facts:
             self.values["tensors"] = digest_tensors(self.tensors.items())
         return self.digest(subject)
 
-    def add_plugins(self, *groups: str) -> None:
-        """An engine runs each installed plug-in at its start, and lets it replace any code."""
+    def add_plugins(self, *groups: str, allowed: Collection[str] | None = None) -> None:
+        """An engine runs each installed plug-in at its start, or those `allowed`, and lets it replace any code."""
         for entry in (entry for group in groups for entry in _plugins(group)):
             self.values[f"plug-in {entry.value}"] = entry.dist.version if entry.dist else ""
+            # The engine's own only find LoRA adapters.
+            if allowed is not None and entry.name not in allowed and entry.module.split(".")[0] not in self._packages:
+                self.values[f"plug-in {entry.value}"] += ", not allowed"
             if entry.module in sys.modules:
                 self.check_origin(sys.modules[entry.module])
 

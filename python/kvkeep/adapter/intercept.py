@@ -8,6 +8,9 @@ from typing import Any
 
 from .errors import report_bug
 
+#: Takes what `intercept` does.
+Watch = Callable[[Any, str, Callable[..., Any]], object]
+
 
 def find_caller(class_name: str, variable: str = "self") -> Any:
     """The nearest object of that class whose method is running, or that a caller holds as `variable`, or None."""

@@ -24,6 +24,7 @@ from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace, Secret, Unsupported
 from ..adapter.intercept import intercept, surviving
 from ..adapter.settings import Settings
+from ..adapter.state import State
 from .backups import abandon_lookups, finish_backups
 from .causality import require_causal
 from .harmless import HARMLESS
@@ -58,6 +59,7 @@ class NamedModel:
     is_starting = never_saves = False
     served_name = ""
     resending = None
+    state = State.SHARING
 
     def __init__(self, model_id: str | None) -> None:
         if not model_id:
@@ -105,7 +107,7 @@ class Server:
         self._keyspace = self._base
         self._changing = False
         self._flushing = False
-        self._shares = True
+        self._stopped: State | None = None
         #: Attached to a running server, the backend has not seen what filled the cache.
         self._running = _is_running(scheduler)
         #: Whether anything has been computed or loaded since SGLang last emptied its cache.
@@ -131,6 +133,16 @@ class Server:
         """Until its role, its code or its weights change."""
         return self.is_decoding or self._keyspace.is_private
 
+    @property
+    def state(self) -> State:
+        causes = (
+            (self._keyspace.is_private, State.UNNAMED_CODE),
+            (self._changing, State.UNSTABLE_WEIGHTS),
+            (self.is_decoding, State.DECODING),
+            (self._mixed, State.STALE_CACHE),
+        )
+        return self._stopped or next((state for holds, state in causes if holds), State.SHARING)
+
     def start(self, costs: Costs) -> Keyspace:
         self._costs = costs
         if (keyspace := self._identify()) is None:
@@ -152,23 +164,23 @@ class Server:
     def for_loads(self) -> Keyspace | None:
         # First, so that an update which begins now can't take the cache for empty.
         self._used = True
-        return self._keyspace if self._shares and not (self._changing or self._keyspace.is_private) else None
+        return self._keyspace if not (self._stopped or self._changing or self._keyspace.is_private) else None
 
     def for_saves(self) -> Keyspace | None:
         keyspace = self.for_loads()
         return None if self._mixed or self._flushing or self.is_decoding else keyspace
 
-    def stop_sharing(self, reason: str) -> None:
+    def stop_sharing(self, reason: str, state: State = State.STOPPED) -> None:
         """Other servers may be using the same pages, so this one only stops seeing them."""
         log.warning("kvkeep: %s, so this server loads and saves nothing until it is restarted", reason)
-        self._shares = False
+        self._stopped = state
         self._on_reset()
 
     def close(self) -> None:
         self._wrappers.close()
 
     def _wrap(self, owner: Any, method: str, wrapper: Callable[..., Any]) -> None:
-        turn_off = functools.partial(self.stop_sharing, "kvkeep has lost track of SGLang's state")
+        turn_off = functools.partial(self.stop_sharing, "kvkeep has lost track of SGLang's state", State.FAILED)
         self._wrappers.callback(intercept(owner, method, surviving(wrapper, turn_off)))
 
     def _on_message(self, handle: Callable[[Any], Any], message: Any) -> Any:

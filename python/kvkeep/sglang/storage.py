@@ -6,7 +6,6 @@ SGLang's page hashes cover tokens, media, the salt and the request's extra key. 
 
 from __future__ import annotations
 
-import functools
 import time
 from collections.abc import Sequence
 from contextlib import ExitStack
@@ -18,17 +17,19 @@ import torch
 from sglang.srt.mem_cache import hicache_storage as hicache
 from sglang.srt.mem_cache.memory_pool_host import LogicalHostPool
 
-from ..adapter.counters import SERIES, counters
+from ..adapter.counters import counters
 from ..adapter.errors import log, never_raises, or_without_cache
 from ..adapter.identity import Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.residency import Residency
 from ..adapter.settings import Settings
+from ..adapter.state import State
 from ..adapter.store import SaveOptions, Store
 from .backups import LONGEST_CALL_S
 from .events import can_publish, describe_pages, shard_of
 from .identity import why_not_cached
 from .logs import shorten_hashes
+from .metrics import publish
 from .pools import Pool
 from .server import NamedModel, Server, excuse_rank
 from .uncached import Uncached
@@ -68,7 +69,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         runner = scheduler and scheduler.tp_worker.model_runner
         if reason := runner and why_not_cached(runner, settings.experimental):
             log.error("kvkeep: RUNNING WITHOUT THE CACHE, as %s", reason)
-            self._turn_off()
+            self._turn_off(State.UNSUPPORTED)
             return
         shorten_hashes()
         self._kv_type = runner and runner.kv_cache_dtype
@@ -85,11 +86,11 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         keyspace = self._model.start(self._store.costs)
         self._store.announce(f"SGLang {sglang.__version__}", keyspace, self._model.served_name)
 
-    def _turn_off(self) -> None:
+    def _turn_off(self, state: State = State.FAILED) -> None:
         if self._unannounced:
             excuse_rank(self._unannounced)
         self.close()
-        self.__class__ = Uncached
+        self.__class__, self.state = Uncached, state
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
@@ -139,9 +140,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
 
     @never_raises(None)
     def get_stats(self) -> None:
-        """SGLang calls this on each step if it serves metrics, and its `/metrics` adds up all its processes'."""
-        for name, amount in counters.take().items():
-            _series()[name].inc(amount)
+        publish(self._model.state.given_masters(self._store.available))
 
     def pending_kv_events(self) -> int:
         self._events += self._residency.take()
@@ -255,11 +254,3 @@ def _earlier(extra_info: Any) -> list[str]:
 
 def _leading(count: int, keys: list[str] | None) -> list[bool]:
     return [page < count for page in range(len(keys or ()))]
-
-
-@functools.cache
-def _series() -> dict[str, Any]:
-    # Imported late, as SGLang does: the library reads its settings on import.
-    from prometheus_client import Counter
-
-    return {name: Counter(f"sglang:kvkeep_{name}_total", meaning) for name, meaning in SERIES.items()}

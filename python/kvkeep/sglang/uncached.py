@@ -7,9 +7,15 @@ from typing import Any
 
 from sglang.srt.mem_cache import hicache_storage as hicache
 
+from ..adapter.errors import never_raises
+from ..adapter.state import State
+from .metrics import publish
+
 
 class Uncached(hicache.HiCacheStorage):  # type: ignore[misc]
     """A save that failed would make SGLang warn of every page."""
+
+    state = State.UNTESTED
 
     def __init__(self, storage_config: Any, *args: Any, **kwargs: Any) -> None:
         # Otherwise SGLang would copy every page for it.
@@ -32,6 +38,10 @@ class Uncached(hicache.HiCacheStorage):  # type: ignore[misc]
 
     def batch_set_v2(self, transfers: Sequence[Any], *args: Any, **kwargs: Any) -> dict[str, list[bool]]:
         return {transfer.name: self.batch_set_v1(transfer.keys or ()) for transfer in transfers}
+
+    @never_raises(None)
+    def get_stats(self) -> None:
+        publish(self.state)
 
     def _do_nothing(self, *args: Any, **kwargs: Any) -> None:
         pass

@@ -4,10 +4,11 @@ vLLM makes one in its scheduler and one in each worker.
 """
 
 from .engine import RELEASE
+from .uncached import Untested
 from .untested import StandIn
 
 
-class KvkeepConnector(StandIn):
+class KvkeepConnector(StandIn, Untested):
     releases = (RELEASE,)
     real_module = "kvkeep.vllm.connector"
 

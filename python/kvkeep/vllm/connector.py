@@ -14,28 +14,34 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 )
 
 from ..adapter.counters import counters
+from ..adapter.errors import never_raises
 from ..adapter.intercept import find_caller
 from ..adapter.settings import Settings
+from ..adapter.state import State
 from .engine import recompute_failed_loads
 from .fallback import makes_connector, starts_connector
+from .guarded_worker import GuardedWorker
 from .identity import require_supported
 from .messages import Plan, Report
-from .metrics import Metrics, Stats
+from .metrics import STATE, Metrics, Stats
 from .scheduler import Scheduler
-from .worker import Worker
+from .uncached import Failed
 
 
 class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     # A miss costs only time, so vLLM need not guard a hand-over.
     requires_kv_delivery = False
     supports_transfer_polling = True
+    #: What `fallback` turns it into.
+    stand_in = Failed
+    _reported_state: State | None = None
 
     @makes_connector
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
         settings = Settings.parse(vllm_config.kv_transfer_config.kv_connector_extra_config)
         require_supported(vllm_config, kv_cache_config, settings)
         if role == KVConnectorRole.WORKER:
-            self._worker = Worker(vllm_config, kv_cache_config, settings)
+            self._worker = GuardedWorker(vllm_config, kv_cache_config, settings)
             return
         recompute_failed_loads(self)
         has_siblings = find_caller("MultiConnector") is not None
@@ -50,8 +56,12 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
 
     # Metrics.
 
+    @never_raises(None)
     def get_kv_connector_stats(self) -> Stats | None:
-        return Stats(gained) if (gained := counters.take()) else None
+        news: dict[str, Any] = counters.take()
+        if self.role == KVConnectorRole.SCHEDULER and (state := self._scheduler.state) is not self._reported_state:
+            news[STATE], self._reported_state = state.name, state
+        return Stats(news) if news else None
 
     @classmethod
     def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> Stats:
@@ -96,7 +106,7 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     request_finished_all_groups = request_finished
 
     def take_events(self) -> list[Any]:
-        return self._scheduler.take_events()
+        return list(self._scheduler.take_events())
 
     def has_pending_block_frees(self) -> bool:
         return self._scheduler.saves_will_free_blocks
@@ -137,8 +147,7 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         self._worker.start_saves()
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> KVConnectorTransferResults:
-        self._worker.note_finished_saves()
-        finished, failed = self._worker.take_finished_loads()
+        finished, failed = self._worker.take_finished()
         return KVConnectorTransferResults(finished_recving=finished, failed_recving=failed)
 
     def get_block_ids_with_load_errors(self) -> set[int]:

@@ -58,7 +58,7 @@ def _turn_off(connector: Any) -> None:
         _call_workers(_turn_off_worker, connector._kvkeep_number)
     else:
         connector._kvkeep_has_failed = True
-    connector.__class__ = Uncached
+    _stand_down(connector)
 
 
 def _call_workers(function: Callable[..., Any], *args: object) -> list[Any]:
@@ -75,4 +75,9 @@ def _has_failed(worker: Any) -> bool:
 def _turn_off_worker(worker: Any, number: int) -> None:
     for connector in getattr(worker, _CONNECTORS, ()):
         if connector._kvkeep_number == number:
-            connector.__class__ = Uncached
+            _stand_down(connector)
+
+
+def _stand_down(connector: Any) -> None:
+    if not isinstance(connector, Uncached):
+        connector.__class__ = getattr(connector, "stand_in", Uncached)

@@ -21,6 +21,7 @@ from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.settings import Settings
 from .cpu_lora import leaks_adapters
+from .defaults import spell_cache_type_as_auto, with_plain_loader
 from .engine import context_shards, has_draft, layer_specs, may_hide_nans, tp_replicas
 from .harmless import HARMLESS
 
@@ -121,7 +122,9 @@ def model_keyspace(config: Any, weights: object, model_id: str | None = None) ->
     """What all the workers have in common."""
     facts = Facts(_HARMLESS_TO_SCHEDULER.adding(declared_harmless(config)), engine=["vllm"], named=bool(model_id))
     fields = vars(config) if has_draft(config) else vars(config) | {"speculative_config": None}
-    facts.add_fields("config", type(config), fields)
+    engine = find_caller("EngineCore")
+    load_config = with_plain_loader(config, engine and engine.model_executor)
+    facts.add_fields("config", type(config), fields | {"load_config": load_config})
     facts.add("lookahead", config.num_prefill_lookahead_tokens)
     facts.values["weights"] = repr(weights)
     # With media allowed, a model is given every prompt as embeddings, and some compute other state from those.
@@ -130,7 +133,7 @@ def model_keyspace(config: Any, weights: object, model_id: str | None = None) ->
         facts.check_origin(config.scheduler_config.get_scheduler_cls())
     if isinstance(executor := config.parallel_config.distributed_executor_backend, type) or "." in str(executor):
         facts.check_origin(Executor.get_class(config))
-    if engine := find_caller("EngineCore"):
+    if engine:
         # Each connector is given the KV cache, and is called within each layer.
         for module in _connector_modules(vars(engine.vllm_config.kv_transfer_config)):
             facts.check_origin(importlib.import_module(module))
@@ -166,7 +169,8 @@ def describe_models(
 
 def _add_process(facts: Facts, config: Any) -> None:
     facts.add_environment(_VARIABLES, declared=vllm.envs.environment_variables)
-    facts.add_plugins("vllm.general_plugins", "vllm.platform_plugins")
+    facts.add_plugins("vllm.general_plugins", "vllm.platform_plugins", allowed=vllm.envs.VLLM_PLUGINS)
+    spell_cache_type_as_auto(facts, config)
     models = [config.model_config, *([config.speculative_config.draft_model_config] if has_draft(config) else [])]
     facts.add("longest sequence", [model.max_model_len for model in models if scales_with_length(model.hf_config)])
 

@@ -10,8 +10,9 @@ from typing import Any
 
 import torch
 
-from ..adapter.errors import never_raises
+from ..adapter.errors import never_raises, report_bug
 from ..adapter.intercept import find_caller
+from ..adapter.state import State
 from ..adapter.tensors import checksum_tensors
 from .barrier import before_cache_loss
 from .calls import CANARY_METHOD, OWN_PREFIX, accept_method, idle_method
@@ -32,7 +33,9 @@ class Inspector:
         self._model_id = model_id
         self._finish = finish
         self._worker = find_caller("WorkerBase")
-        self._adapters = WorkerAdapters(self._worker)
+        self._fault: State | None = None
+        self._has_reported_fault = False
+        self._adapters = WorkerAdapters(self._worker, self._fail)
         self._report = Report()
         self._canary_block = 0
         #: The KV cache has lost its contents, and the scheduler may have planned this step without knowing.
@@ -44,14 +47,16 @@ class Inspector:
         self._siblings.append(self)
         if self._worker is not None:
             _add_method(self._worker, finish_method, finish)
-            _add_method(self._worker, accept_method(finish_method), self._accept_changes)
-            _add_method(self._worker, idle_method(finish_method), self._go_idle)
-            _add_method(self._worker, CANARY_METHOD, self.place_canary)
+            _add_method(self._worker, accept_method(finish_method), self._guarded(self._accept_changes))
+            _add_method(self._worker, idle_method(finish_method), self._guarded(self._go_idle))
+            _add_method(self._worker, CANARY_METHOD, self._guarded(self.place_canary))
             before_cache_loss(self._worker, self._lose_cache)
 
     def register(self, cache: Any, tensors: dict[str, torch.Tensor]) -> None:
         self.shards = shard_keyspaces(self._config, cache, tensors, self.rank)
-        self._weights = WorkerWeights(self._worker, self._model_id, tensors.values(), declared_harmless(self._config))
+        self._weights = WorkerWeights(
+            self._worker, self._model_id, tensors.values(), declared_harmless(self._config), self._fail
+        )
         self._tensors = tensors
         self.numbers = Numbers(self._config, cache, tensors)
         self._canary = Canary(tensors.values())
@@ -81,14 +86,14 @@ class Inspector:
     def may_save(self, adapter: Adapter | None) -> bool:
         """Call it once the step has been queued, as that is when the worker reads an adapter that it lacks."""
         if self._rope is not None and self._rope.has_gone_wrong:
-            return False
-        return not self._has_lost_cache and not (adapter and self._adapters.differs(*adapter))
+            self._fault = State.UNSUPPORTED
+        return not (self._fault or self._has_lost_cache) and not (adapter and self._adapters.differs(*adapter))
 
     def is_cache_intact(self) -> bool:
         """Whether the KV cache has kept its contents since the last inspection. Any thread may ask."""
         if has_died := self._canary.has_died():
             self._has_lost_cache = True
-        return not has_died
+        return not (has_died or self._fault)
 
     def is_cache_readable(self) -> bool:
         """Whether the KV cache still has its memory. Only `is_cache_intact`, asked after a read, vouches for it."""
@@ -99,9 +104,26 @@ class Inspector:
     def take_report(self) -> Report:
         report, self._report = self._report, Report()
         report.has_lost_cache |= self._has_lost_cache
+        if self._fault and not self._has_reported_fault:
+            report.fault, self._has_reported_fault = self._fault, True
         if (adapters := self._adapters.take_changes()) is not None:
             report.adapters[self.rank] = adapters
         return report
+
+    def _fail(self) -> None:
+        self._fault = State.FAILED
+
+    def _guarded(self, method: Callable[..., None]) -> Callable[..., None]:
+        """For a method that the scheduler calls. The engine would die of its error."""
+
+        def guarded(*args: Any) -> None:
+            try:
+                method(*args)
+            except Exception:
+                report_bug("in a worker; RUNNING WITHOUT THE CACHE")
+                self._fail()
+
+        return guarded
 
     def _accept_changes(self, is_start: bool) -> None:
         # A worker that has been put to sleep may have no memory to read.

@@ -11,7 +11,7 @@ import numpy as np
 from vllm.v1.engine import EngineCoreOutputs
 
 from ..adapter.errors import warn_once
-from ..adapter.intercept import intercept
+from ..adapter.intercept import Watch
 
 #: What a batch holds beside its outputs. Anything else might go by position too.
 _KNOWN_FIELDS = {
@@ -27,13 +27,13 @@ class _Output(NamedTuple):
 
 
 class KeepAnswers:
-    def __init__(self, scheduler: Any, chunk_tokens: int) -> None:
+    def __init__(self, scheduler: Any, chunk_tokens: int, watch: Watch) -> None:
         self._chunk_tokens = chunk_tokens
         #: By request that has ended in this step, how many of its chunks will be kept.
         self.awaited: dict[str, Future[int]] = {}
         #: Each last output, with its client.
         self.held: list[tuple[int, _Output, Future[int]]] = []
-        intercept(scheduler, "update_from_output", self._update)
+        watch(scheduler, "update_from_output", self._update)
 
     def _update(self, update: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         by_client = update(*args, **kwargs)

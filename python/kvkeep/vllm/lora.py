@@ -13,7 +13,7 @@ import torch
 from vllm.lora.utils import get_adapter_absolute_path
 
 from ..adapter.errors import log, never_raises
-from ..adapter.intercept import intercept
+from ..adapter.intercept import intercept, surviving
 from ..adapter.tensors import checksum_tensors
 from ..adapter.weights import UnknownWeights, digest_files
 
@@ -27,7 +27,7 @@ class WorkerAdapters:
     That names the adapter for as long as only vLLM has written to its tensors, and to the slots.
     """
 
-    def __init__(self, worker: Any) -> None:
+    def __init__(self, worker: Any, on_bug: Callable[[], None]) -> None:
         self._manager = getattr(worker and worker.model_runner, "lora_manager", None)
         self._digests: dict[int, str | None] = {}
         self._reported: dict[int, str | None] = {}
@@ -37,9 +37,9 @@ class WorkerAdapters:
         self._last_read: tuple[Any, str | None] = None, None
         if self._manager is not None:
             self._store = self._manager._adapter_manager
-            intercept(self._manager, "_load_adapter", self._load)
-            intercept(self._store, "_add_adapter", self._add)
-            intercept(self._store, "activate_adapter", self._activate)
+            intercept(self._manager, "_load_adapter", surviving(self._load, on_bug))
+            intercept(self._store, "_add_adapter", surviving(self._add, on_bug))
+            intercept(self._store, "activate_adapter", surviving(self._activate, on_bug))
 
     def inspect(self) -> None:
         if self._manager is not None:

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 from ..adapter.errors import never_raises, warn_once
-from ..adapter.intercept import intercept
+from ..adapter.intercept import Watch
 from .groups import Group
 from .messages import Block, Dependence, Plan
 from .tracked import Tracked
@@ -22,11 +22,11 @@ from .tracked import Tracked
 class WrittenBlocks:
     """The scheduler's side."""
 
-    def __init__(self, pool: Any, groups: Sequence[Group]) -> None:
+    def __init__(self, pool: Any, groups: Sequence[Group], watch: Watch) -> None:
         # A recurrent layer's state is written in place.
         self._groups = [group for group in groups if not group.is_recurrent]
         self._given_out: list[int] = []
-        intercept(pool, "get_new_blocks", self._give_out)
+        watch(pool, "get_new_blocks", self._give_out)
 
     def note_step(self, plan: Plan, requests: Mapping[str, Tracked], step: Any) -> None:
         plan.given_out, self._given_out = self._given_out, []

@@ -12,6 +12,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorMetadat
 
 from ..adapter.identity import Keyspace
 from ..adapter.load_clock import Measurement
+from ..adapter.state import State
 from ..adapter.store import PLAIN_SAVE, SaveOptions
 from .checkpoints import Checkpoints
 
@@ -111,6 +112,8 @@ class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
     has_lost_cache: bool = False
     #: Nothing that builds on these is saved.
     spoilt_blocks: set[int] = field(default_factory=set)
+    #: Why a worker will never save again. It has logged the details.
+    fault: State | None = None
 
     def aggregate(self, other: Report) -> Report:
         return Report(
@@ -120,6 +123,7 @@ class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
             self.loads + other.loads,
             self.has_lost_cache or other.has_lost_cache,
             self.spoilt_blocks | other.spoilt_blocks,
+            self.fault or other.fault,
         )
 
 

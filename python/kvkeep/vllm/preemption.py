@@ -9,10 +9,10 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any
 
-from ..adapter.intercept import intercept
+from ..adapter.intercept import Watch
 
 
-def evict_uncomputed_at_preemption(scheduler: Any, manager: Any) -> None:
+def evict_uncomputed_at_preemption(scheduler: Any, manager: Any, watch: Watch) -> None:
     def preempt(original: Callable[..., None], request: Any, *args: Any, **kwargs: Any) -> None:
         groups, tables = manager.coordinator.single_type_managers, manager.get_block_ids(request.request_id)
         # The count leaves out the step that is being scheduled.
@@ -20,4 +20,4 @@ def evict_uncomputed_at_preemption(scheduler: Any, manager: Any) -> None:
             manager.block_pool.evict_blocks(set(table[request.num_computed_tokens // group.block_size :]))
         original(request, *args, **kwargs)
 
-    intercept(scheduler, "_preempt_request", preempt)
+    watch(scheduler, "_preempt_request", preempt)

@@ -57,6 +57,11 @@ class Provenance:
         self._media = Labels()
         self._has_warned = False
 
+    @property
+    def is_stale(self) -> bool:
+        """Whether vLLM's own cache may hold state of other weights, on which nothing is saved."""
+        return self._prefix_cache.is_ambiguous("model")
+
     def bind(self, hash_tokens: int, block_tokens: int) -> None:
         """vLLM hashes `hash_tokens` at a time, and every `block_tokens` end a block in each group."""
         self._hash_tokens = hash_tokens

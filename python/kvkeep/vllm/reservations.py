@@ -11,7 +11,7 @@ from typing import Any
 
 from vllm.v1.request import RequestStatus
 
-from ..adapter.intercept import intercept
+from ..adapter.intercept import Watch
 
 
 def release_stale_reservations(scheduler: Any, requests: Iterable[Any] | None = None) -> None:
@@ -25,7 +25,7 @@ def release_stale_reservations(scheduler: Any, requests: Iterable[Any] | None = 
                 scheduler._unreserve_parked(request)
 
 
-def watch_for_hopeless_loads(manager: Any, on_hopeless: Callable[[Any], None]) -> None:
+def watch_for_hopeless_loads(manager: Any, on_hopeless: Callable[[Any], None], watch: Watch) -> None:
     """Reports a request for whose load vLLM finds no room, although every block is free."""
 
     def allocate(original: Callable[..., Any], request: Any, *args: Any, **kwargs: Any) -> Any:
@@ -34,4 +34,4 @@ def watch_for_hopeless_loads(manager: Any, on_hopeless: Callable[[Any], None]) -
             on_hopeless(request)
         return blocks
 
-    intercept(manager, "allocate_slots", allocate)
+    watch(manager, "allocate_slots", allocate)

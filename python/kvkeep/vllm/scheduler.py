@@ -11,7 +11,7 @@ import functools
 import time
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import replace
 from typing import Any
@@ -21,9 +21,9 @@ from vllm.v1.core.kv_cache_utils import get_block_hash
 
 from ..adapter.costs import Sizes, ends_to_weigh
 from ..adapter.counters import counters
-from ..adapter.errors import never_raises, warn_once
-from ..adapter.intercept import intercept
+from ..adapter.errors import never_raises, report_bug, warn_once
 from ..adapter.settings import Settings
+from ..adapter.state import State
 from ..adapter.store import Store
 from .barrier import finish_method
 from .engine import fewest_computed_tokens, may_hide_nans, tp_replicas, wants_every_token
@@ -78,23 +78,30 @@ class Scheduler:
         self._holds = Holds(self._pool, self._weights.worker_count)
         self._room = Room(manager, self._groups, self._config.num_speculative_tokens)
         self._lookups = Lookups(self._store, self._groups)
-        self._answers = KeepAnswers(self._tracker.engines_scheduler, self._chunk_tokens)
+        self._answers = KeepAnswers(self._tracker.engines_scheduler, self._chunk_tokens, self._tracker.watch)
         has_marks = self._saves_on and self._config.device_config.device_type == "cpu" and may_hide_nans(self._config)
-        self._written = WrittenBlocks(self._pool, self._groups) if has_marks else None
+        self._written = WrittenBlocks(self._pool, self._groups, self._tracker.watch) if has_marks else None
         # vLLM ends a step at a multiple of its smallest block, and takes the state there for that at a block's end.
         if any(group.is_recurrent and self._block_tokens % group.block_tokens for group in self._groups):
             self._tracker.turn_off("some layers have smaller blocks than the recurrent ones, which vLLM gets wrong")
         folder = self._store.settings.local_cache
         if folder and self._pool.enable_kv_cache_events:
             self._events = Events(self._store, folder, manager, self._groups)
-        intercept(manager, "reset_prefix_cache", self._reset_prefix_cache)
+        self._tracker.watch(manager, "reset_prefix_cache", self._reset_prefix_cache)
 
     @property
+    def state(self) -> State:
+        return self._tracker.state.given_masters(self._store.available)
+
+    @property
+    @never_raises(False)
     def needs_step(self) -> bool:
         is_busy = self._holds or self._answers.held or (self._events and self._events.is_busy)
-        return bool(is_busy) or self._weights.needs_step
+        # A worker that has failed answers no inspection.
+        return bool(is_busy) or (self._weights.needs_step and self._tracker.state is not State.FAILED)
 
     @property
+    @never_raises(False)
     def saves_will_free_blocks(self) -> bool:
         """vLLM then waits for those blocks, where it would preempt a request."""
         return self._holds.count_held_alone() > 0
@@ -113,6 +120,8 @@ class Scheduler:
     def loadable_tokens(self, request: Any, local_tokens: int) -> int | None:
         """None while the request should wait."""
         tracked = self._tracker.ask(request, local_tokens)
+        if self._tracker.is_off:
+            return 0
         if not self._weights.settled or is_following(tracked):
             return None
         self._look_up(tracked)
@@ -137,32 +146,27 @@ class Scheduler:
 
     def admit(self, request: Any, tables: tuple[list[int], ...], loaded_tokens: int) -> None:
         """vLLM has allocated the request's blocks, and waits for a load of `loaded_tokens`, if any."""
-        self._tracker.admit(request, loaded_tokens)
+        self._or_fail(self._tracker.admit, request, loaded_tokens)
         if loaded_tokens:
-            load = self._plan_load(self._tracker.requests[request.request_id], tables)
+            load = self._plan_load(request.request_id, tables)
             self._plan.loads[request.request_id] = load or Load(self._weights.keyspace, None, 0)
 
     def take_plan(self, step: Any) -> Plan:
-        self._tracker.note_step(step.num_scheduled_tokens)
-        self._room.end_step(step.num_scheduled_tokens)
-        if not self._watch_step(step):
-            self._tracker.turn_off("kvkeep has lost track of vLLM's steps")
-        if self._saves_on and self._weights.settled:
-            self._plan_saves(step.num_scheduled_tokens, step.kv_connector_block_state)
-        self._plan.inspect = self._tracker.start_inspection(step.num_scheduled_tokens)
+        self._or_fail(self._plan_step, step)
         plan, self._plan = self._plan, Plan()
         if self._barrier is not None:
             plan.number = self._barrier.next_step(bool(plan.loads or plan.saves))
         return plan
 
-    @never_raises(None)
     def update(self, report: Report | None, finished_loads: set[str]) -> None:
         for request_id in finished_loads:
             self._loading.pop(request_id, None)
-        if report is None:
-            return
-        for number in report.saves:
-            self._holds.release(number)
+        if report is not None:
+            for number in report.saves:
+                self._or_fail(self._holds.release, number)
+            self._or_fail(self._take_report, report)
+
+    def _take_report(self, report: Report) -> None:
         # A recurrent state has no mark of its own, and would pass for sound beside blocks that were computed again.
         if report.spoilt_blocks and not self._cache.has_mamba_layers:
             self._pool.evict_blocks(report.spoilt_blocks)
@@ -178,18 +182,22 @@ class Scheduler:
             if self._events is not None:
                 self._events.withdraw_all()
 
-    @never_raises(None)
     def finish(self, request: Any) -> None:
         if tracked := self._tracker.requests.get(request.request_id):
-            self._clock.stop(request)
-            if tracked.lookup and tracked.saves and _is_prefill(request):
-                self._lookups.await_marker(tracked.lookup)
-            counters.add(dropped_saves=tracked.put_off_objects)
-            self._keep(tracked)
-        self._tracker.finish(request)
+            self._conclude(tracked)
+        self._or_fail(self._tracker.finish, request)
 
-    def take_events(self) -> list[Any]:
-        return [] if self._events is None else self._events.take()
+    @never_raises(None)
+    def _conclude(self, tracked: Tracked) -> None:
+        self._clock.stop(tracked.request)
+        if tracked.lookup and tracked.saves and _is_prefill(tracked.request):
+            self._lookups.await_marker(tracked.lookup)
+        counters.add(dropped_saves=tracked.put_off_objects)
+        self._keep(tracked)
+
+    @never_raises(())
+    def take_events(self) -> Sequence[Any]:
+        return () if self._events is None else self._events.take()
 
     def close(self) -> None:
         if self._events is not None:
@@ -197,13 +205,25 @@ class Scheduler:
         self._lookups.close()
         self._store.close()
 
-    @never_raises(False)
-    def _watch_step(self, step: Any) -> bool:
+    def _or_fail(self, action: Callable[..., object], *args: object) -> None:
+        """For what all requests depend on. A bug that one request meets costs only that request its cache."""
+        try:
+            action(*args)
+        except Exception:
+            if self._tracker.state is not State.FAILED:
+                report_bug("in the scheduler")
+            self._tracker.fail()
+
+    def _plan_step(self, step: Any) -> None:
+        self._tracker.note_step(step.num_scheduled_tokens)
+        self._room.end_step(step.num_scheduled_tokens)
         self._clock.step(step.num_scheduled_tokens)
         self._queue.step(started=len(step.scheduled_new_reqs))
         if self._written:
             self._written.note_step(self._plan, self._tracker.requests, step)
-        return True
+        if self._saves_on and self._weights.settled:
+            self._plan_saves(step.num_scheduled_tokens, step.kv_connector_block_state)
+        self._plan.inspect = self._tracker.start_inspection(step.num_scheduled_tokens)
 
     def _look_up(self, tracked: Tracked) -> None:
         if tracked.lookup is not None or not tracked.is_named:
@@ -309,7 +329,8 @@ class Scheduler:
         return loaded if self._room.fits(local_tokens + loaded, tokens) else None
 
     @never_raises(None)
-    def _plan_load(self, tracked: Tracked, tables: tuple[list[int], ...]) -> Load | None:
+    def _plan_load(self, request_id: str, tables: tuple[list[int], ...]) -> Load | None:
+        tracked = self._tracker.requests[request_id]
         # vLLM asks again after a load that failed at once, and would go on loading for ever.
         tracked.may_load = False
         chunks, rest = divmod(tracked.local_tokens + tracked.loaded_tokens, self._chunk_tokens)

@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Any
 
-from ..adapter.intercept import intercept
+from ..adapter.intercept import Watch
 from .groups import MANAGERS, RING_MANAGER
 
 _NULL, _LAST = 0, -1
@@ -18,15 +18,15 @@ _NULL, _LAST = 0, -1
 class SpareBlock:
     """The first of a server's connectors keeps it for all. `place` is `Inspector.place_canary` in every worker."""
 
-    def __init__(self, scheduler: Any, manager: Any, place: Callable[[int, bool], object]) -> None:
+    def __init__(self, scheduler: Any, manager: Any, place: Callable[[int, bool], object], watch: Watch) -> None:
         self._manager, self._pool, self._place = manager, manager.block_pool, place
         self.borrower: object = None
         # Other kinds of KV cache may not take their blocks from this pool.
         kinds = {type(group).__name__ for group in manager.coordinator.single_type_managers}
         if kinds <= {*MANAGERS, RING_MANAGER} and self._pool.num_gpu_blocks == len(self._pool.blocks):
             self._take()
-            intercept(manager, "allocate_slots", self._allocate)
-            intercept(scheduler, "schedule", self._schedule)
+            watch(manager, "allocate_slots", self._allocate)
+            watch(scheduler, "schedule", self._schedule)
         place(_LAST if self._pool.num_gpu_blocks < len(self._pool.blocks) else _NULL, False)
 
     def _take(self) -> None:

@@ -16,7 +16,8 @@ from vllm.v1.request import RequestStatus
 
 from ..adapter.errors import log, never_raises, warn_once
 from ..adapter.identity import Keyspace
-from ..adapter.intercept import find_caller, intercept
+from ..adapter.intercept import find_caller, intercept, surviving
+from ..adapter.state import State
 from .barrier import Barrier
 from .calls import CANARY_METHOD, DUMMY_STEPS, accept_method, idle_method, leaves_cache_alone, leaves_weights_alone
 from .cpu_lora import leaks_adapters
@@ -62,7 +63,7 @@ class Tracker:
         #: The requests for which a step changes nothing here. A full batch's records are too many to visit each time.
         self._plain: set[str] = set()
         self._is_asked = False
-        self._is_cached = True
+        self._off: State | None = None
         if reason := why_not_cached(config) or why_nans_go_unseen(config, has_marks):
             self.turn_off(f"the model has {reason}")
         self._leaks_adapters = leaks_adapters(config)
@@ -72,7 +73,7 @@ class Tracker:
             self._accept_changes = functools.partial(executor.collective_rpc, accept_method(finish_method))
             self._go_idle = functools.partial(executor.collective_rpc, idle_method(finish_method))
             self._accept_changes(args=(True,))
-            intercept(executor, "collective_rpc", self._call_workers)
+            self.watch(executor, "collective_rpc", self._call_workers)
 
     def bind(self, manager: Any, chunk_tokens: int) -> None:
         block_tokens = math.lcm(*(group.block_size for group in manager.coordinator.single_type_managers))
@@ -82,18 +83,36 @@ class Tracker:
         unwatched, spare = manager.allocate_slots, None
         if (executor := self._executor) is not None:
             place = functools.partial(executor.collective_rpc, CANARY_METHOD)
-            spare = SpareBlock(self.engines_scheduler, manager, lambda *args: place(args=args))
-        evict_uncomputed_at_preemption(self.engines_scheduler, manager)
-        watch_for_hopeless_loads(manager, self._forgo_load)
-        intercept(manager, "allocate_slots", self._allocate)
+            spare = SpareBlock(self.engines_scheduler, manager, lambda *args: place(args=args), self.watch)
+        evict_uncomputed_at_preemption(self.engines_scheduler, manager, self.watch)
+        watch_for_hopeless_loads(manager, self._forgo_load, self.watch)
+        self.watch(manager, "allocate_slots", self._allocate)
         _spare_running_requests(manager, unwatched, spare)
-        intercept(self.engines_scheduler, "_handle_invalid_blocks", self._handle_failed_blocks)
+        self.watch(self.engines_scheduler, "_handle_invalid_blocks", self._handle_failed_blocks)
 
-    def turn_off(self, reason: str) -> None:
-        """Until vLLM restarts, no new request loads, and none saves."""
-        if self._is_cached:
-            self._is_cached = False
+    @property
+    def state(self) -> State:
+        """But for the masters, of which only the store knows."""
+        state = self._off or self.weights.state
+        return State.STALE_CACHE if not state.is_off and self._provenance.is_stale else state
+
+    @property
+    def is_off(self) -> bool:
+        return self._off is not None
+
+    def turn_off(self, reason: str | None, state: State = State.UNSUPPORTED) -> None:
+        """Until vLLM restarts, no new request loads, and none saves. Give no `reason` if it has been logged."""
+        if not self._off and reason:
             log.error("kvkeep: RUNNING WITHOUT THE CACHE, as %s", reason)
+        self._off = state if state is State.FAILED else self._off or state
+
+    def fail(self) -> None:
+        """After a bug that may have left these records wrong."""
+        self.turn_off("the connector has lost track of vLLM's state", State.FAILED)
+
+    def watch(self, owner: Any, method: str, wrapper: Callable[..., Any]) -> None:
+        """As `intercept`, but a bug in `wrapper` costs only the cache."""
+        intercept(owner, method, surviving(wrapper, self.fail))
 
     def arrive(self, request: Any) -> None:
         clean_transfer_params(request)
@@ -115,7 +134,7 @@ class Tracker:
         if unnamed := unnamed_input(request):
             warn_once(f"requests with {unnamed} are not cached, nor is what others compute on their state")
         # A streaming session takes back tokens that it has shown.
-        is_named = self._is_cached and is_known and not request.resumable and not unnamed
+        is_named = not self._off and is_known and not request.resumable and not unnamed
         tracked = Tracked(request, request.num_preemptions, keyspace, adapter, names, is_named, may_save=is_named)
         if dies_of_loads(self._config, self.engines_scheduler):
             warn_once("nothing is loaded, as this vLLM can't return routed experts after a load. Later releases can")
@@ -142,18 +161,20 @@ class Tracker:
     def note_step(self, scheduled: Mapping[str, int]) -> None:
         """Call it once vLLM has chosen a step's tokens, and before `may_save`."""
         if not self._note_step(scheduled):
-            self.turn_off("the origin of a step's state is not known")
+            self.fail()
 
     def may_save(self, tracked: Tracked) -> bool:
-        return self._is_cached and self.weights.settled and self._provenance.may_save(tracked)
+        return not self._off and self.weights.settled and self._provenance.may_save(tracked)
 
     def start_inspection(self, scheduled: Mapping[str, int]) -> bool:
         """Weights that are in the middle of an update, or asleep, are left alone until something needs them."""
         is_needed, self._is_asked = scheduled or self._is_asked or not self.weights.workers, False
         self._has_only_stepped |= bool(scheduled) and self.barrier is not None and not self._is_embedded
-        return bool(is_needed) and self.weights.start_inspection()
+        return bool(is_needed) and self._off is not State.FAILED and self.weights.start_inspection()
 
     def update(self, report: Report) -> None:
+        if report.fault:
+            self.turn_off(None, report.fault)
         if report.has_lost_cache:
             self._provenance.cache_lost(self.requests.values())
             # A worker saves again only after an inspection, as the plans before that may not have known.
@@ -165,7 +186,7 @@ class Tracker:
             if self.weights.settled:
                 self.released_blocks.clear()
             self._provenance.note_weights(self.weights.keyspace, self._running())
-            if earlier not in (None, self.weights.keyspace):
+            if earlier not in (None, self.weights.keyspace) and self.weights.may_be_cached:
                 log.info("kvkeep: the weights have changed, and the key space is now %s", self.weights.keyspace)
         if report.adapters or report.inspections:
             self._adapters.update(report.adapters)

@@ -10,7 +10,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
 
 from ..adapter.errors import log, or_without_cache
 from ..adapter.releases import OPTION, Release
-from .uncached import Uncached
+from .uncached import Uncached, Untested
 
 
 class StandIn(Uncached):
@@ -34,7 +34,7 @@ class StandIn(Uncached):
                 return getattr(importlib.import_module(cls.real_module), cls.__name__)
             except ImportError as error:
                 log.error("kvkeep: RUNNING WITHOUT THE CACHE, as these releases don't fit together: %s", error)
-        return Uncached
+        return Untested if issubclass(cls, Untested) else Uncached
 
     @classmethod
     def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> Any:

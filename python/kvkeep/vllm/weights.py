@@ -17,6 +17,7 @@ from ..adapter.facts import unnamed_code, warn_of_no_caching
 from ..adapter.identity import Keyspace, Secret
 from ..adapter.intercept import intercept
 from ..adapter.places import noted_places, vllm_places
+from ..adapter.state import State
 from ..adapter.weights import TouchedWeights
 from .checkpoints import checkpoints, other_sources
 from .identity import model_keyspace
@@ -47,6 +48,8 @@ class ServerWeights:
         self.workers: dict[int, Inspection] = {}
         self._first_weights = identify_weights(config, model_id, executor)
         self.keyspace = self._first_keyspace = model_keyspace(config, self._first_weights, model_id)
+        #: As of the last inspection.
+        self.state = State.STARTING
         self._suspect = True
         self._awaited = 0
         if executor is not None and not model_id:
@@ -93,6 +96,10 @@ class ServerWeights:
         workers = [([s.digest for s in it.shards], *self._describe(it.weights)) for it in self.workers.values()]
         keyspace = self._first_keyspace.narrow(workers=workers)
         self.keyspace = keyspace if self.are_stable else keyspace.private()
+        if not self.may_be_cached:
+            self.state = State.UNNAMED_CODE if self.are_stable else State.UNSTABLE_WEIGHTS
+        else:
+            self.state = State.ALONE if self.are_private else State.SHARING
 
     def shards(self, group: int) -> list[Keyspace]:
         """One for each object that a chunk of this group has."""

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import math
 import time
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import replace
 from typing import Any, TypeAlias
@@ -38,11 +39,12 @@ _Event: TypeAlias = torch.cuda.Event | None
 
 
 class Worker:
-    def __init__(self, config: Any, cache: Any, settings: Settings) -> None:
+    def __init__(self, config: Any, cache: Any, settings: Settings, finish: Callable[..., None]) -> None:
+        """The engine's calls reach `Worker.finish` through `finish`."""
         parallel = config.parallel_config
         self._config, self._cache = config, cache
         self._replicas = [tp_replicas(config, group) for group in cache.kv_cache_groups]
-        self._inspector = Inspector(config, settings.model_id, finish_method(settings), self.finish)
+        self._inspector = Inspector(config, settings.model_id, finish_method(settings), finish)
         self._rank = self._inspector.rank
         self._store = Store(settings, parallel.data_parallel_index * parallel.world_size + self._rank)
         self._mover: Mover = HostMover(self._store)
@@ -53,7 +55,6 @@ class Worker:
         self._loads: dict[str, tuple[Load, _Moves]] = {}
         self._planned_saves: dict[int, Save] = {}
         self._saves: dict[int, _Moves] = {}
-        self._failed_blocks: set[int] = set()
         self._report = Report()
         self._finished_to_step = 0
 
@@ -98,7 +99,6 @@ class Worker:
         self._planned_saves = plan.saves
         if is_late:
             self._drop_planned_saves()
-        plan.loads, plan.saves, plan.inspect = {}, {}, False
 
     def start_saves(self) -> None:
         """Call it once the step that fills their blocks has been queued, the draft model's part too."""
@@ -112,10 +112,14 @@ class Worker:
                 transfers = []
             self._saves[number] = self._start(save.keyspace, transfers, self._store.timeout, saving=True)
 
-    def take_finished_loads(self) -> tuple[set[str], set[str]]:
-        """The requests whose loads have ended, and those of them that must start again from nothing."""
+    def take_finished(self) -> tuple[set[str], set[str], set[int]]:
+        """The requests whose loads have ended, those that must start from nothing, and the others' failed blocks."""
+        # vLLM takes the counters next, and no step may follow the one that reports the last save.
+        for number in [number for number, moves in self._saves.items() if _have_ended(moves)]:
+            del self._saves[number]
+            self._report.saves.append(number)
         finished = {request_id for request_id, (_, moves) in self._loads.items() if _have_ended(moves)}
-        failed = set()
+        failed, blocks = set(), set[int]()
         for request_id in finished:
             load, moves = self._loads.pop(request_id)
             lost = [run for transfer, future in moves for run in transfer.blocks[future.result() :]]
@@ -125,29 +129,23 @@ class Worker:
             if load.transfers is None or (lost and not load.keeps_prefix):
                 failed.add(request_id)
             else:
-                self._failed_blocks.update(block for run in lost for block in run)
+                blocks.update(block for run in lost for block in run)
         if finished:
             self._report.loads += self._store.load_clock.take_totals()
-        return finished, failed
-
-    def note_finished_saves(self) -> None:
-        """Call it before vLLM takes the counters: no step may follow the one that reports the last save."""
-        for number in [number for number, moves in self._saves.items() if _have_ended(moves)]:
-            del self._saves[number]
-            self._report.saves.append(number)
-
-    def take_failed_blocks(self) -> set[int]:
-        failed, self._failed_blocks = self._failed_blocks, set()
-        return failed - {DISCARD}
+        return finished, failed, blocks - {DISCARD}
 
     def take_report(self) -> Report | None:
         self._report.spoilt_blocks |= self._marks.take_spoilt()
         report, self._report = self._report.aggregate(self._inspector.take_report()), Report()
         return None if report == self._report else report
 
-    def close(self) -> None:
+    def end_threads(self) -> None:
+        """Returns once no transfer touches the KV cache, whatever state the records are in."""
         self._load_threads.shutdown(cancel_futures=True)
         self._save_threads.shutdown()
+
+    def close(self) -> None:
+        self.end_threads()
         self._mover.close()
         self._store.close()
 

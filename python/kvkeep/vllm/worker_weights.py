@@ -13,7 +13,7 @@ import torch
 from ..adapter.errors import log, never_raises
 from ..adapter.facts import BuiltModelFacts
 from ..adapter.identity import Secret, Unsupported
-from ..adapter.intercept import intercept
+from ..adapter.intercept import intercept, surviving
 from ..adapter.places import vllm_places
 from ..adapter.tensors import checksum_tensors, digest_tensors
 from ..adapter.weights import TouchedWeights
@@ -38,7 +38,12 @@ def digest_weights(worker: Any) -> str | None:
 
 class WorkerWeights:
     def __init__(
-        self, worker: Any, model_id: str | None, kv_cache: Iterable[torch.Tensor], harmless: list[str]
+        self,
+        worker: Any,
+        model_id: str | None,
+        kv_cache: Iterable[torch.Tensor],
+        harmless: list[str],
+        on_bug: Callable[[], None] = lambda: None,
     ) -> None:
         self._harmless = HARMLESS.adding(harmless)
         self._worker = worker
@@ -53,7 +58,7 @@ class WorkerWeights:
         self._kernels = _hiding_kernels(worker)
         self._hidden: Checkpoints | str | None = None
         if self._kernels:
-            intercept(worker, "reload_weights", self._reload)
+            intercept(worker, "reload_weights", surviving(self._reload, on_bug))
 
     def inspect(self) -> Weights:
         return self._inspect() or Weights((None, None), None, None, is_unstable=True)
