@@ -34,6 +34,8 @@ class Settings:
     #: The longest keep that a caller of a vLLM server may ask for, if that is more than `keep`.
     max_request_keep: float | None = None
     encrypt: bool = True
+    #: Stores a chunk in parts, by KV head. Off, a rank makes one object of it, and shares only at equal parallelism.
+    share_across_tp: bool = True
     disk: str | None = None
     disk_size: int | str | None = None
     listen: str | None = None
@@ -74,7 +76,7 @@ class Settings:
             raise Unsupported('"keep" is longer than "ttl", so every keep would be declined')
         if type(settings.copies) is not int or not 1 <= settings.copies <= _MOST_COPIES:
             raise Unsupported(f'"copies" must be a whole number from 1 to {_MOST_COPIES}, not {settings.copies!r}')
-        for name in ("serve_peers", "encrypt", "experimental"):
+        for name in ("serve_peers", "encrypt", "share_across_tp", "experimental"):
             if not isinstance(options.get(name, False), bool):
                 raise Unsupported(f'"{name}" must be true or false, not {options[name]!r}')
         for name in ("listen", "advertise"):

@@ -14,14 +14,14 @@ from .checkpoints import other_sources
 from .engine import has_draft
 
 #: They differ in which files they take for the checkpoint, and in how fast they read them.
-_READ_SAFETENSORS = ("hf", "safetensors", "fastsafetensors", "instanttensor", "runai_streamer")
+READ_SAFETENSORS = ("hf", "safetensors", "fastsafetensors", "instanttensor", "runai_streamer")
 _LOADERS_TUNING = {"enable_multithread_load", "num_threads", "concurrency", "memory_limit", "distributed"}
 
 
 def with_plain_loader(config: Any, executor: Any) -> Any:
     """The load configuration, as a server with no flags for it would have it, if that would read the same files."""
     load = config.load_config
-    is_same = load.load_format in _READ_SAFETENSORS and _has_one_reading(config, executor)
+    is_same = load.load_format in READ_SAFETENSORS and _has_one_reading(config, executor)
     plain = object.__new__(type(load))
     vars(plain).update(vars(load), load_format="auto" if is_same else load.load_format)
     if isinstance(options := load.model_loader_extra_config, dict):

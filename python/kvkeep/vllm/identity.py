@@ -6,6 +6,7 @@ import copy
 import importlib
 import platform
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Any
 
 import torch
@@ -17,6 +18,7 @@ from vllm.v1.executor.abstract import Executor
 from ..adapter.causal import scales_with_length, why_not_causal
 from ..adapter.facts import BuiltModelFacts, Facts
 from ..adapter.harmless import Harmless, parse_harmless
+from ..adapter.heads import Split
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.settings import Settings
@@ -29,6 +31,11 @@ from .harmless import HARMLESS
 _VARIABLES = ("VLLM_", "ZAYA_", "INKLING_", "MONO_")
 #: A worker writes these as it builds the model, and reports them. Only a scheduler in its process would see them.
 _HARMLESS_TO_SCHEDULER = Harmless(*HARMLESS.patterns, "PreTrainedConfig._*_implementation_internal")
+#: The number of ranks, and how they add up their results, which vLLM chooses by that number.
+_FOLLOW_FROM_TP = (
+    *("parallel_config.tensor_parallel_size", "parallel_config.world_size", ".draft_tensor_parallel_size"),
+    *(f"pass_config.{name}" for name in ("fuse_allreduce_rms", "enable_sp", "sp_min_token_num", "fuse_gemm_comms")),
+)
 
 
 def require_supported(config: Any, cache: Any, settings: Settings) -> None:
@@ -118,8 +125,8 @@ def _option(config: Any, name: str) -> object:
     return options.get(name, options.get(f"kvkeep.{name}"))
 
 
-def model_keyspace(config: Any, weights: object, model_id: str | None = None) -> Keyspace:
-    """What all the workers have in common."""
+def model_keyspace(config: Any, weights: object, model_id: str | None = None, any_tp: bool = False) -> Keyspace:
+    """What all the workers have in common. With `any_tp`, only their shards may tell of the tensor parallelism."""
     facts = Facts(_HARMLESS_TO_SCHEDULER.adding(declared_harmless(config)), engine=["vllm"], named=bool(model_id))
     fields = vars(config) if has_draft(config) else vars(config) | {"speculative_config": None}
     engine = find_caller("EngineCore")
@@ -138,6 +145,8 @@ def model_keyspace(config: Any, weights: object, model_id: str | None = None) ->
         for module in _connector_modules(vars(engine.vllm_config.kv_transfer_config)):
             facts.check_origin(importlib.import_module(module))
     _add_process(facts, config)
+    if any_tp:
+        facts.values = {path: text for path, text in facts.values.items() if not path.endswith(_FOLLOW_FROM_TP)}
     keyspace = Keyspace().narrow(engine=("vllm", vllm.__version__), settings=facts.digest_or_secret("server"))
     if config.model_config.enable_prompt_embeds or getattr(
         config.model_config.multimodal_config, "enable_mm_embeds", 0
@@ -181,8 +190,13 @@ def hashes_parts_of_blocks(config: Any, cache: Any) -> bool:
     return len(sizes | {config.cache_config.prefix_match_unit or min(sizes)}) > 1
 
 
-def shard_keyspaces(config: Any, cache: Any, tensors: dict[str, torch.Tensor], rank: int) -> list[Keyspace]:
-    """Which part of each KV cache group this worker holds, and in what order its kernels keep the bytes."""
+def shard_keyspaces(
+    config: Any, cache: Any, tensors: dict[str, torch.Tensor], rank: int, splits: list[Split] | None = None
+) -> list[Keyspace]:
+    """Which share of each KV cache group this worker holds, and in what order its kernels keep the bytes.
+
+    With `splits` it describes any one part of this pipeline stage, and is the same at any tensor parallelism.
+    """
     layers = config.compilation_config.static_forward_context
     device = next(iter(tensors.values())).device
     parallel = config.parallel_config
@@ -190,13 +204,19 @@ def shard_keyspaces(config: Any, cache: Any, tensors: dict[str, torch.Tensor], r
     # Whether its class needs a `model_id` is for `model_keyspace` to say.
     built = Facts(HARMLESS.adding(declared_harmless(config)), engine=["vllm"], named=True)
     built.add("config.model_config.hf_config", config.model_config.hf_config)
+    groups = [layer_specs(group) for group in cache.kv_cache_groups]
+    shapes = {name: tuple(tensor.shape[1:]) for name, tensor in tensors.items()}
+    for specs, split in zip(groups, splits or (), strict=False):
+        for name, spec in specs.items():
+            specs[name] = replace(spec, num_kv_heads=spec.num_kv_heads // len(split.parts))
+            shapes[name] = (shapes[name][0] // len(split.parts), *shapes[name][1:])
     whole = Keyspace().narrow(
-        parts=(parallel.tensor_parallel_size, parallel.pipeline_parallel_size),
+        parts=("by head" if splits else parallel.tensor_parallel_size, parallel.pipeline_parallel_size),
         model=built.digest_or_secret("built-config"),
-        groups=[layer_specs(group) for group in cache.kv_cache_groups],
+        groups=groups,
         layout=cache.kv_cache_layout,
         layers=[
-            (name, tensor.dtype, tensor.shape[1:], layers[name].get_attn_backend().get_name())
+            (name, tensor.dtype, shapes[name], layers[name].get_attn_backend().get_name())
             for name, tensor in tensors.items()
         ],
         processor=(
@@ -212,4 +232,6 @@ def shard_keyspaces(config: Any, cache: Any, tensors: dict[str, torch.Tensor], r
         whole = whole.narrow(revision=2)
     if cache.has_mamba_layers and device.type == "cpu":
         whole = whole.narrow(revision=4)
+    if splits:
+        return [whole.narrow(stage=rank // parallel.tensor_parallel_size, parts=split.count) for split in splits]
     return [whole.narrow(part=rank // tp_replicas(config, group)) for group in cache.kv_cache_groups]

@@ -11,6 +11,7 @@ from typing import Any
 import torch
 
 from ..adapter.errors import never_raises, report_bug
+from ..adapter.heads import sizes_of_rank
 from ..adapter.intercept import find_caller
 from ..adapter.state import State
 from ..adapter.tensors import checksum_tensors
@@ -18,6 +19,8 @@ from .barrier import before_cache_loss
 from .calls import CANARY_METHOD, OWN_PREFIX, accept_method, idle_method
 from .canary import Canary
 from .cpu_rope import watch_cpu_rope
+from .engine import models_of
+from .heads import find_splits
 from .identity import declared_harmless, shard_keyspaces
 from .lora import WorkerAdapters
 from .messages import Adapter, Inspection, Report
@@ -52,11 +55,16 @@ class Inspector:
             _add_method(self._worker, CANARY_METHOD, self._guarded(self.place_canary))
             before_cache_loss(self._worker, self._lose_cache)
 
-    def register(self, cache: Any, tensors: dict[str, torch.Tensor]) -> None:
-        self.shards = shard_keyspaces(self._config, cache, tensors, self.rank)
+    def register(self, cache: Any, tensors: dict[str, torch.Tensor], any_tp: bool = False) -> None:
+        """With `any_tp` it finds `splits`, and the caller must then store by them."""
+        models = models_of(self._worker)
+        self.splits = find_splits(self._config, cache, tensors, models.values(), self.rank) if any_tp else None
+        splits = self.splits if isinstance(self.splits, list) else None
+        self.shards = shard_keyspaces(self._config, cache, tensors, self.rank, splits)
         self._weights = WorkerWeights(
             self._worker, self._model_id, tensors.values(), declared_harmless(self._config), self._fail
         )
+        self._weights.sizes = sizes_of_rank(models) if splits else {}
         self._tensors = tensors
         self.numbers = Numbers(self._config, cache, tensors)
         self._canary = Canary(tensors.values())
@@ -68,7 +76,8 @@ class Inspector:
         self._has_lost_cache |= sample is not None and sample != self._sample_cache()
         self.place_canary(self._canary_block, at_once=True)
         self._adapters.inspect()
-        self._report.inspections.append(Inspection(self.rank, self.shards, block_bytes, self._weights.inspect()))
+        weights = self._weights.inspect()
+        self._report.inspections.append(Inspection(self.rank, self.shards, block_bytes, weights, self.splits))
         self._report.has_lost_cache |= self._has_lost_cache
         self._has_lost_cache = False
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorMetadata, KVConnectorWorkerMetadata
 
+from ..adapter.heads import Split
 from ..adapter.identity import Keyspace
 from ..adapter.load_clock import Measurement
 from ..adapter.state import State
@@ -93,11 +94,16 @@ class Inspection:
     """What one worker holds."""
 
     rank: int
-    #: By group. Equal among workers that hold the same bytes.
+    #: By group. Without `splits`, these are equal among workers that hold the same bytes.
     shards: list[Keyspace]
     #: The size of one block of each group for which this worker has layers.
     block_bytes: dict[int, int]
     weights: Weights
+    #: By group, if its objects are stored by head. Or why they are not, if that was asked for.
+    splits: list[Split] | str | None = None
+
+    def parts(self, group: int) -> list[Keyspace]:
+        return parts_of(self.shards, self.splits, group)
 
 
 @dataclass
@@ -125,6 +131,13 @@ class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
             self.spoilt_blocks | other.spoilt_blocks,
             self.fault or other.fault,
         )
+
+
+def parts_of(shards: list[Keyspace], splits: list[Split] | str | None, group: int) -> list[Keyspace]:
+    """One for each object that a worker holds of a chunk of this group. They are all of one size."""
+    if isinstance(splits, list):
+        return [shards[group].narrow(part=part) for part in splits[group].parts]
+    return [shards[group]]
 
 
 def object_keys(keyspace: Keyspace, shard: Keyspace, group: int, names: list[bytes]) -> list[bytes]:

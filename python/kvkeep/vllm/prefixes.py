@@ -21,17 +21,19 @@ class Prefixes:
     ) -> None:
         self._lookup, self._stored, self._first = lookup, found.stored, first
         # All workers load at once, so the first that has a group stands for them.
-        sizes = {group: size for worker in reversed([*workers]) for group, size in worker.block_bytes.items()}
-        self._object_bytes = {group: group.object_blocks * sizes[group.number] for group in groups}
+        self._workers = {group: next(it for it in workers if group.number in it.block_bytes) for group in groups}
+        self._chunk_bytes = {it: it.object_blocks * self._workers[it].block_bytes[it.number] for it in groups}
         self._full = {group: [*found.stored[group.number].values()][first:] for group in groups if group.is_full}
         #: Up to here, the local cache holds all of full attention.
         self.local_end = first + min(map(local_head, self._full.values()), default=0)
 
     def sizes(self, end: int) -> Sizes:
-        return sum((sizes_of(self._origins(group, end), size) for group, size in self._object_bytes.items()), Counter())
+        return sum((sizes_of(self._origins(group, end), size) for group, size in self._chunk_bytes.items()), Counter())
 
     def hits(self, end: int) -> Iterator[Hit]:
-        for group, size in self._object_bytes.items():
+        """The objects of each group's first part."""
+        for group, chunk_bytes in self._chunk_bytes.items():
+            size = chunk_bytes // len(self._workers[group].parts(group.number))
             keys = [shard_keys[0] for shard_keys in self._lookup.keys(group.number, self._chunks(group, end))]
             yield from hits_of(keys, size, self._origins(group, end))
 

@@ -22,13 +22,15 @@ from vllm.v1.core.kv_cache_utils import get_block_hash
 from ..adapter.costs import Sizes, ends_to_weigh
 from ..adapter.counters import counters
 from ..adapter.errors import never_raises, report_bug, warn_once
+from ..adapter.heads import tell_of_no_split
 from ..adapter.settings import Settings
 from ..adapter.state import State
 from ..adapter.store import Store
 from .barrier import finish_method
-from .engine import fewest_computed_tokens, may_hide_nans, tp_replicas, wants_every_token
+from .engine import fewest_computed_tokens, may_hide_nans, wants_every_token
 from .events import Events
 from .groups import describe_groups
+from .heads import why_not_split
 from .hints import prompts_to_prefetch
 from .holds import Holds
 from .keeps import KeepAnswers
@@ -58,7 +60,15 @@ class Scheduler:
         self._saves_on: bool = config.kv_transfer_config.is_kv_producer
         self._store = Store(settings, rank=None)
         self._store.reach()
-        self._tracker = Tracker(config, settings.model_id, finish_method(settings), self._forget, has_marks=True)
+        self._why_not_split = why_not_split(config, cache, settings)
+        self._tracker = Tracker(
+            config,
+            settings.model_id,
+            finish_method(settings),
+            self._forget,
+            has_marks=True,
+            any_tp=not self._why_not_split,
+        )
         self._weights, self._barrier = self._tracker.weights, self._tracker.barrier
         self._clock = PrefillClock(self._store.costs.computed)
         self._queue = QueueClock()
@@ -72,8 +82,6 @@ class Scheduler:
         self._block_tokens: int = self._config.cache_config.block_size
         self._groups = describe_groups(self._cache, manager.coordinator.single_type_managers)
         self._chunk_tokens = self._groups[0].chunk_tokens
-        counted = next((group for group in self._groups if group.is_full), self._groups[0])
-        self._readers = tp_replicas(self._config, self._cache.kv_cache_groups[counted.number])
         self._tracker.bind(manager, self._chunk_tokens)
         self._holds = Holds(self._pool, self._weights.worker_count)
         self._room = Room(manager, self._groups, self._config.num_speculative_tokens)
@@ -177,6 +185,9 @@ class Scheduler:
         if earlier is None and report.inspections:
             model = self._config.model_config.served_model_name
             self._store.announce(f"vLLM {vllm.__version__}", self._weights.keyspace, model)
+            causes = (it.splits for it in report.inspections if isinstance(it.splits, str))
+            if cause := next(causes, self._why_not_split):
+                tell_of_no_split(cause)
         elif earlier not in (None, self._weights.keyspace):
             self._store.show_keyspace(self._weights.keyspace)
             if self._events is not None:
@@ -243,11 +254,15 @@ class Scheduler:
             self._follow_hints(tracked)
 
     @functools.cached_property
+    def _readers(self) -> int:
+        return self._weights.readers(next((group for group in self._groups if group.is_full), self._groups[0]).number)
+
+    @functools.cached_property
     def _chunk_bytes(self) -> int:
         """Of full attention, over all shards."""
         full, workers = [group for group in self._groups if group.is_full], self._weights.workers.values()
         sizes = {
-            (g, w.shards[g.number]): g.object_blocks * w.block_bytes.get(g.number, 0) for g in full for w in workers
+            (g, *w.parts(g.number)): g.object_blocks * w.block_bytes.get(g.number, 0) for g in full for w in workers
         }
         return sum(sizes.values())
 

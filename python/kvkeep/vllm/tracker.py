@@ -45,11 +45,12 @@ class Tracker:
         finish_method: str,
         on_forget: Callable[[Tracked], None],
         has_marks: bool = False,
+        any_tp: bool = False,
     ) -> None:
         engine = find_caller("EngineCore")
         self._executor = executor = engine and engine.model_executor
         self.barrier: Barrier | None = executor and Barrier(executor, finish_method)
-        self.weights = ServerWeights(config, model_id, executor)
+        self.weights = ServerWeights(config, model_id, executor, any_tp)
         self.requests: dict[str, Tracked] = {}
         #: Those that a reset has taken from loads. No load starts until the workers have been inspected again.
         self.released_blocks: set[int] = set()

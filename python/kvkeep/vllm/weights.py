@@ -43,11 +43,13 @@ def identify_weights(config: Any, model_id: str | None, executor: Any) -> Sequen
 class ServerWeights:
     """The scheduler's side. `keyspace` and `workers` are to be used only while `settled`."""
 
-    def __init__(self, config: Any, model_id: str | None, executor: Any) -> None:
+    def __init__(self, config: Any, model_id: str | None, executor: Any, any_tp: bool = False) -> None:
+        self._ranks: int = config.parallel_config.tensor_parallel_size
         self.worker_count: int = config.parallel_config.world_size
         self.workers: dict[int, Inspection] = {}
+        self._shards: dict[int, list[Keyspace]] = {}
         self._first_weights = identify_weights(config, model_id, executor)
-        self.keyspace = self._first_keyspace = model_keyspace(config, self._first_weights, model_id)
+        self.keyspace = self._first_keyspace = model_keyspace(config, self._first_weights, model_id, any_tp)
         #: As of the last inspection.
         self.state = State.STARTING
         self._suspect = True
@@ -92,18 +94,38 @@ class ServerWeights:
 
     def update(self, inspections: list[Inspection]) -> None:
         self._awaited -= len(inspections)
+        self._shards = {}
         self.workers = dict(sorted((self.workers | {new.rank: new for new in inspections}).items()))
         workers = [([s.digest for s in it.shards], *self._describe(it.weights)) for it in self.workers.values()]
-        keyspace = self._first_keyspace.narrow(workers=workers)
+        stages = [workers[first : first + self._ranks] for first in range(0, len(workers), self._ranks)]
+        is_split = all(isinstance(it.splits, list) for it in self.workers.values())
+        # Where a stage's ranks are all alike, their number says nothing more.
+        if is_any_tp := is_split and all(stage.count(stage[0]) == self._ranks for stage in stages):
+            keyspace = self._first_keyspace.narrow(stages=[stage[0] for stage in stages])
+        else:
+            keyspace = self._first_keyspace.narrow(workers=workers)
         self.keyspace = keyspace if self.are_stable else keyspace.private()
         if not self.may_be_cached:
             self.state = State.UNNAMED_CODE if self.are_stable else State.UNSTABLE_WEIGHTS
+        elif self.are_private:
+            self.state = State.ALONE
         else:
-            self.state = State.ALONE if self.are_private else State.SHARING
+            # A digest of tensors is one of a rank's share.
+            by_tensors = isinstance(self._first_weights[0], list) or any(it[1] != (None, None) for it in workers)
+            self.state = State.SHARING if is_any_tp and not by_tensors else State.SAME_PARALLELISM
 
     def shards(self, group: int) -> list[Keyspace]:
         """One for each object that a chunk of this group has."""
-        return list(dict.fromkeys(it.shards[group] for it in self.workers.values() if group in it.block_bytes))
+        if group not in self._shards:
+            self._shards[group] = list(dict.fromkeys(self._held_parts(group)))
+        return self._shards[group]
+
+    def readers(self, group: int) -> int:
+        """How many workers load each of those objects."""
+        return len(self._held_parts(group)) // max(1, len(self.shards(group)))
+
+    def _held_parts(self, group: int) -> list[Keyspace]:
+        return [part for it in self.workers.values() if group in it.block_bytes for part in it.parts(group)]
 
     def _call_workers(self, call: Callable[..., Any], method: Any, *args: Any, **kwargs: Any) -> Any:
         """No inspection could show all that a caller's own function has done in a worker."""

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import replace
-from typing import Any, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import torch
 
@@ -25,12 +25,13 @@ from ..adapter.store import Store
 from .barrier import finish_method
 from .engine import context_shards, layer_specs, tp_replicas
 from .groups import CHUNK_TOKENS
+from .heads import why_not_split
 from .inspector import Inspector
 from .marks import Marks
-from .messages import Load, Plan, Report, Save, Transfer, object_keys
+from .messages import Load, Plan, Report, Save, Transfer, object_keys, parts_of
 
 _LOAD_THREADS = 16
-_SAVE_THREADS = 4
+_SAVE_THREADS = 8
 
 #: Transfers under way. Each gives how many of its leading objects were moved.
 _Moves = list[tuple[Transfer, Future[int]]]
@@ -38,17 +39,23 @@ _Moves = list[tuple[Transfer, Future[int]]]
 _Event: TypeAlias = torch.cuda.Event | None
 
 
+class _Part(NamedTuple):
+    shard: Keyspace
+    pages: Pages
+
+
 class Worker:
     def __init__(self, config: Any, cache: Any, settings: Settings, finish: Callable[..., None]) -> None:
         """The engine's calls reach `Worker.finish` through `finish`."""
         parallel = config.parallel_config
         self._config, self._cache = config, cache
-        self._replicas = [tp_replicas(config, group) for group in cache.kv_cache_groups]
+        self._any_tp = why_not_split(config, cache, settings) is None
         self._inspector = Inspector(config, settings.model_id, finish_method(settings), finish)
         self._rank = self._inspector.rank
         self._store = Store(settings, parallel.data_parallel_index * parallel.world_size + self._rank)
         self._mover: Mover = HostMover(self._store)
-        self._pages: dict[int, Pages] = {}
+        #: By group, the parts that this worker holds of each block.
+        self._parts: dict[int, list[_Part]] = {}
         self._marks = Marks(lambda group, block: self._inspector.numbers.is_clean(group, block))
         self._load_threads = ThreadPoolExecutor(_LOAD_THREADS, "kvkeep-load")
         self._save_threads = ThreadPoolExecutor(_SAVE_THREADS, "kvkeep-save")
@@ -59,22 +66,28 @@ class Worker:
         self._finished_to_step = 0
 
     def register(self, tensors: dict[str, torch.Tensor]) -> None:
-        self._inspector.register(self._cache, tensors)
+        inspector = self._inspector
+        inspector.register(self._cache, tensors, self._any_tp)
+        if isinstance(inspector.splits, list):
+            self._replicas = [split.replicas for split in inspector.splits]
+        else:
+            self._replicas = [tp_replicas(self._config, group) for group in self._cache.kv_cache_groups]
         block_tokens = {}
         for number in self._cache.prefix_cacheable_group_ids:
             if not (specs := layer_specs(group := self._cache.kv_cache_groups[number])):
                 continue
             block_tokens[number] = next(iter(specs.values())).block_size * context_shards(self._config, group)
-            layers = stack_layers([tensors[name] for name in specs], self._cache.num_blocks)
-            pages = self._pages[number] = Pages(
-                layers, self._inspector.is_cache_intact, self._inspector.is_cache_readable
-            )
-            if pages.page_bytes > sum(spec.page_size_bytes for spec in specs.values()):
+            shards = parts_of(inspector.shards, inspector.splits, number)
+            slices = zip(*(tensors[name].tensor_split(len(shards), dim=1) for name in specs), strict=True)
+            stacks = (stack_layers(list(layers), self._cache.num_blocks) for layers in slices)
+            pages = [Pages(stack, inspector.is_cache_intact, inspector.is_cache_readable) for stack in stacks]
+            self._parts[number] = list(map(_Part, shards, pages))
+            if self._block_bytes(number) > sum(spec.page_size_bytes for spec in specs.values()):
                 raise Unsupported("the KV tensors hold more blocks than vLLM's configuration says")
         sizes = (spec.block_size for group in self._cache.kv_cache_groups for spec in layer_specs(group).values())
         chunk_tokens = max(CHUNK_TOKENS, math.lcm(*block_tokens.values(), *sizes))
-        largest = max(pages.page_bytes * (chunk_tokens // block_tokens[n]) for n, pages in self._pages.items())
-        self._mover = mover_for(self._store, pages.device, largest)
+        largest = max(parts[0].pages.page_bytes * (chunk_tokens // block_tokens[n]) for n, parts in self._parts.items())
+        self._mover = mover_for(self._store, pages[0].device, largest)
 
     def finish(self, last_step: int | None = None) -> None:
         """Returns once no transfer touches the KV cache. None will start for the plans up to `last_step` either."""
@@ -90,12 +103,12 @@ class Worker:
         self.start_saves()
         self._marks.begin_step(plan)
         if plan.inspect:
-            self._inspector.inspect({number: pages.page_bytes for number, pages in self._pages.items()})
+            self._inspector.inspect({number: self._block_bytes(number) for number in self._parts})
         # Under Ray, steps and other calls take different routes, so a plan can arrive after its `finish`.
         is_late = plan.number <= self._finished_to_step
         for request_id, planned in plan.loads.items():
             load = replace(planned, transfers=None) if is_late else planned
-            self._loads[request_id] = load, self._start(load.keyspace, load.transfers or [], load.timeout, saving=False)
+            self._loads[request_id] = load, self._start_load(load)
         self._planned_saves = plan.saves
         if is_late:
             self._drop_planned_saves()
@@ -108,9 +121,9 @@ class Worker:
             # Ranks that hold the same bytes take turns.
             transfers = [part for part in save.transfers if (number - self._rank) % self._replicas[part.group] == 0]
             if not (self._inspector.may_save(save.adapter) and self._marks.are_sound(save.context)):
-                counters.add(dropped_saves=sum(len(transfer.blocks) for transfer in transfers))
+                self._count_dropped(transfers)
                 transfers = []
-            self._saves[number] = self._start(save.keyspace, transfers, self._store.timeout, saving=True)
+            self._saves[number] = self._start_save(save, transfers)
 
     def take_finished(self) -> tuple[set[str], set[str], set[int]]:
         """The requests whose loads have ended, those that must start from nothing, and the others' failed blocks."""
@@ -153,30 +166,47 @@ class Worker:
         self._marks.abandon_step()
         saves, self._planned_saves = self._planned_saves, {}
         for number, save in saves.items():
-            counters.add(dropped_saves=sum(len(transfer.blocks) for transfer in save.transfers))
+            self._count_dropped(save.transfers)
             self._saves[number] = []
 
-    def _start(self, keyspace: Keyspace, transfers: list[Transfer], timeout: float, *, saving: bool) -> _Moves:
-        threads, move = (self._save_threads, self._save) if saving else (self._load_threads, self._load)
-        deadline = time.monotonic() + timeout
+    def _block_bytes(self, group: int) -> int:
+        return sum(part.pages.page_bytes for part in self._parts[group])
+
+    def _start_load(self, load: Load) -> _Moves:
+        deadline = time.monotonic() + load.timeout
         return [
-            (transfer, threads.submit(move, keyspace, transfer, pages, pages.written(), deadline))
+            (transfer, self._load_threads.submit(self._load, load, transfer, part, part.pages.written(), deadline))
+            for transfer in load.transfers or ()
+            for part in self._parts.get(transfer.group, ())
+        ]
+
+    def _start_save(self, save: Save, transfers: list[Transfer]) -> _Moves:
+        """One thread saves a transfer's parts in turn, so they cost the engine's thread no more than one would."""
+        deadline = time.monotonic() + self._store.timeout
+        return [
+            (transfer, self._save_threads.submit(self._save, save, transfer, parts[0].pages.written(), deadline))
             for transfer in transfers
-            if (pages := self._pages.get(transfer.group))
+            if (parts := self._parts.get(transfer.group))
         ]
 
     @never_raises(0)
-    def _load(self, keyspace: Keyspace, transfer: Transfer, pages: Pages, after: _Event, deadline: float) -> int:
-        keys = object_keys(keyspace, self._inspector.shards[transfer.group], transfer.group, transfer.names)
-        return self._mover.load(keys, pages, transfer.blocks, after, deadline)
+    def _load(self, load: Load, transfer: Transfer, part: _Part, after: _Event, deadline: float) -> int:
+        keys = object_keys(load.keyspace, part.shard, transfer.group, transfer.names)
+        return self._mover.load(keys, part.pages, transfer.blocks, after, deadline)
 
     @never_raises(0)
-    def _save(self, keyspace: Keyspace, transfer: Transfer, pages: Pages, after: _Event, deadline: float) -> int:
+    def _save(self, save: Save, transfer: Transfer, after: _Event, deadline: float) -> int:
         if not self._is_sound(transfer, after):
-            counters.add(dropped_saves=len(transfer.blocks))
+            self._count_dropped([transfer])
             return 0
-        keys = object_keys(keyspace, self._inspector.shards[transfer.group], transfer.group, transfer.names)
-        return self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.options)
+        saved = []
+        for shard, pages in self._parts[transfer.group]:
+            keys = object_keys(save.keyspace, shard, transfer.group, transfer.names)
+            saved.append(self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.options))
+        return min(saved)
+
+    def _count_dropped(self, transfers: list[Transfer]) -> None:
+        counters.add(dropped_saves=sum(len(it.blocks) * len(self._parts.get(it.group, ())) for it in transfers))
 
     @never_raises(False)
     def _is_sound(self, transfer: Transfer, after: _Event) -> bool:

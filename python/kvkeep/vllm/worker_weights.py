@@ -12,6 +12,7 @@ import torch
 
 from ..adapter.errors import log, never_raises
 from ..adapter.facts import BuiltModelFacts
+from ..adapter.heads import without
 from ..adapter.identity import Secret, Unsupported
 from ..adapter.intercept import intercept, surviving
 from ..adapter.places import vllm_places
@@ -51,6 +52,8 @@ class WorkerWeights:
         #: The user's program holds the engine in its own process, so it can write to this worker and leave no trace.
         self._is_embedded = is_embedded()
         self._patches: tuple[int, dict[str, str]] | None = None
+        #: From `sizes_of_rank`, if the keys are to leave them out.
+        self.sizes: dict[str, str] = {}
         watch_cuda_handles()
         self.tables = Tables(worker, kv_cache)
         self._first_checksum = self._checksum = checksum_tensors(self._parameters())
@@ -83,6 +86,7 @@ class WorkerWeights:
                 facts.note_users_code("a program that holds the engine in its own process")
             facts.add_runner("runner", self._worker.model_runner, ["vllm"])
             self._add_patches(facts)
+            facts.values = without(facts.values, self.sizes)
             modules = facts.digest_or_secret("worker")
         tables = self.tables.digest_changes(rest=(self._digest, self._hidden, modules))
         return Weights((self._digest, tables), self._hidden, modules, is_unstable=shared is not None)
