@@ -9,7 +9,11 @@ use kvkeep_protocol::{
     objects::{CopyAt, Lead, NoRoom, NotKept, Stored},
 };
 
-use crate::encryption::{self, MAX_ENCRYPTED_BYTES, Secret};
+use crate::{
+    Stream,
+    choice::Chosen,
+    encryption::{self, MAX_ENCRYPTED_BYTES, Secret},
+};
 
 /// A call, with the sizes of its buffers. The buffers stay with the driver.
 #[derive(Clone, Debug)]
@@ -33,11 +37,15 @@ pub enum Call {
     /// The lookup of a prefix's load, whose reads follow as `ReadPrefix`.
     LocatePrefix {
         keys: Vec<KeyDigest>,
+        /// A new one, if those reads are to be one call with this lookup.
+        stream: Option<Stream>,
     },
     /// Reads some blocks of a load that is under way, if their keys still hold them.
     ReadPrefix {
         locations: Vec<Location>,
         capacities: Vec<u64>,
+        /// With the place of the first location in it. The keys then need no further lookup.
+        stream: Option<(Stream, usize)>,
     },
     /// A prefix's load whose buffers take objects of any size. It gives their locations.
     Prefetch {
@@ -71,7 +79,12 @@ pub enum Call {
         /// A block is `Saved` or `Exists` only if neither it nor any before it will be evicted for this long.
         keep: Option<Duration>,
     },
+    /// From every group.
     Remove {
+        keys: Vec<KeyDigest>,
+    },
+    /// The groups in which to load and to save this prompt. Does not count as a use.
+    Choose {
         keys: Vec<KeyDigest>,
     },
 }
@@ -102,10 +115,10 @@ impl Call {
                 Err(CallError::Skipped)
             }
             Call::Put { sizes, .. } => sizes.iter().try_for_each(storable),
-            Call::ReadPrefix { locations, capacities } if locations.len() != capacities.len() => {
+            Call::ReadPrefix { locations, capacities, .. } if locations.len() != capacities.len() => {
                 Err(CallError::Counts { keys: locations.len(), buffers: capacities.len() })
             }
-            Call::ReadPrefix { locations, capacities } => {
+            Call::ReadPrefix { locations, capacities, .. } => {
                 for (index, (location, &buffer)) in locations.iter().zip(capacities).enumerate() {
                     if buffer != location.size {
                         return Err(CallError::BufferSize { index, buffer, object: location.size });
@@ -188,6 +201,8 @@ pub enum Outcome {
     Located(Location),
     /// For each key, its object, or why there is none.
     Identified(Vec<Result<Location, Answer>>),
+    /// `None` if there is only one group.
+    Chosen(Option<Chosen>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -271,6 +286,8 @@ pub enum Cause {
     Disputed,
     #[error("it was found in another cluster than the one that the client now uses")]
     OtherCluster,
+    #[error("the settings list no such group, or it is pending or retired")]
+    NoGroup,
     #[error("no disk for it was open, or had room, for as long as the call could wait")]
     NotReady,
     #[error("it is held only on disks that are offline")]
@@ -297,6 +314,8 @@ pub enum Cause {
     DoesNotFit,
     #[error("the buffer changed while it was being saved")]
     Changed,
+    #[error("its load had been closed, or had ended at an earlier block")]
+    Ended,
     #[error("the call was cancelled")]
     Cancelled,
     #[error("the client and the masters run different releases, and one lacks what this needs: the log names it")]
