@@ -24,6 +24,8 @@ from kvkeep.adapter.errors import INTERNAL_ERROR
 
 #: Deadlines that a loaded machine meets, for tests that count hits.
 PATIENT = {"timeout": 20, "lookup_timeout": 10}
+#: The objects that vLLM's connector makes of a chunk of one KV cache group: one for each KV head of the tests' models.
+PARTS = 2
 #: If it is set, even to nothing, vLLM runs on the GPU, with these further flags.
 _GPU_FLAGS = os.environ.get("KVKEEP_VLLM_GPU_FLAGS")
 #: The newest vLLM has no CPU build. Its model runner's Triton kernels are interpreted instead.
@@ -130,10 +132,10 @@ def state_in(metrics):
 
 
 class Cluster(LocalCluster):
-    def __init__(self, folder, nodes=2, disk_size="512MiB", racks=0):
+    def __init__(self, folder, nodes=2, disk_size="512MiB", racks=0, groups=1):
         self.folder, self._claims = Path(folder), []
-        super().__init__(self.folder / "cluster", nodes=nodes, disk_size=disk_size, racks=racks)
-        self.masters = ",".join(self.addresses)
+        super().__init__(self.folder / "cluster", nodes=nodes, disk_size=disk_size, racks=racks, groups=groups)
+        self.masters = self.cluster_file if groups > 1 else ",".join(self.addresses)
 
     def start(self):
         while self._claims:

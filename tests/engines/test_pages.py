@@ -3,6 +3,7 @@
 Every test compares all the bytes of the pool, those that no transfer should touch included.
 """
 
+import contextlib
 import itertools
 import signal
 import threading
@@ -330,7 +331,7 @@ def test_a_short_load_passes_a_long_one(site, monkeypatch):
             passed.set()
         return 0 if passed.wait(0.1) else len(buffers)
 
-    monkeypatch.setattr(site.store, "locate", lambda keys, deadline, size: keys)
+    monkeypatch.setattr(site.store, "open_load", lambda keys, deadline, size: contextlib.nullcontext(keys))
     monkeypatch.setattr(site.store, "read", slow_until_passed)
     with ThreadPoolExecutor(1) as thread:
         thread.submit(site.load, objects=LOADED * 100, keys=[b"long"] * 100 * OBJECTS)

@@ -256,10 +256,10 @@ def test_a_load_tells_the_cluster_its_rate_unless_the_user_set_a_timeout(connect
     measured = {name: value for name, value in options.items() if name != "timeout"}
     for store in connect(measured), connect(measured | {"timeout": 20}):
 
-        def locate_prefix(keys, locate=store.client.locate_prefix, **terms):
+        def open_load(keys, open_load=store.client.open_load, **terms):
             rates.append(terms["recompute_rate"])
-            return locate(keys, **terms)
+            return open_load(keys, **terms)
 
-        monkeypatch.setattr(store.client, "locate_prefix", locate_prefix)
+        monkeypatch.setattr(store.client, "open_load", open_load)
         assert store.save(KEYS, BODIES, soon()) == store.load(KEYS, [bytearray(1000) for _ in KEYS], soon()) == 3
     assert rates == [pytest.approx(3000 / 20, rel=0.2), None]

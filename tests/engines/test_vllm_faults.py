@@ -11,7 +11,7 @@ import signal
 
 import pytest
 import vllm_models as models
-from harness import PATIENT, Vllm, assert_same, byte_tokenizer, tokens, wait_for
+from harness import PARTS, PATIENT, Vllm, assert_same, byte_tokenizer, tokens, wait_for
 from hit_rate import assert_counted
 
 FLAGS = ("--dtype", "float32", "--no-enable-prefix-caching")
@@ -31,7 +31,7 @@ def start(cluster, name):
 @pytest.fixture(scope="module")
 def server(cluster):
     # An object has many layers and many chunks, as with a real model.
-    models.llama(cluster.folder / "model", num_hidden_layers=30)
+    models.llama(cluster.folder / "model", num_hidden_layers=30 * PARTS)
     # Without one, vLLM logs a traceback of its own.
     byte_tokenizer().save_pretrained(cluster.folder / "model")
     with start(cluster, "vllm.log") as server:
@@ -46,7 +46,7 @@ def save(cluster, server, chunks=CHUNKS):
     prompt, before = prompt_of(chunks), cluster.objects()
     answer, loaded = server.ask(prompt)
     assert loaded == 0
-    wait_for(lambda: len(cluster.objects() - before) == chunks, "the saves")
+    wait_for(lambda: len(cluster.objects() - before) == PARTS * chunks, "the saves")
     return prompt, answer, cluster.objects() - before
 
 
@@ -67,7 +67,7 @@ def test_status_gives_the_true_hit_rate(cluster, server):
         server.complete(prompt_of(2), max_tokens=1)
     prompt, _, _ = save(cluster, server, chunks=2)
     assert server.ask(prompt + prompt_of(1))[1] == 2 * 128
-    assert_counted(cluster, loaded=2, missed=8 * 2 + 1)
+    assert_counted(cluster, loaded=PARTS * 2, missed=PARTS * (8 * 2 + 1))
 
 
 def test_a_request_that_asks_not_to_be_stored_is_not(cluster, server):
@@ -122,7 +122,7 @@ def test_node_frozen(cluster, server):
     assert_recovers(server, prompt, expected)
 
 
-@pytest.mark.parametrize("damaged", [1, CHUNKS])
+@pytest.mark.parametrize("damaged", [1, PARTS * CHUNKS])
 def test_objects_damaged_on_disk(cluster, server, damaged):
     """With all of them damaged the load fails at its first block, and vLLM asks again."""
     prompt, expected, objects = save(cluster, server)

@@ -5,7 +5,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 
 import vllm_models as models
-from harness import Vllm, assert_same, together, tokens, wait_for
+from harness import PARTS, Vllm, assert_same, together, tokens, wait_for
 from vllm_pair import FLAGS, PROMPT, assert_shares, settle, two_servers
 
 
@@ -20,7 +20,7 @@ def test_sliding_window(tmp_path, cluster, options):
     with two_servers(tmp_path, options, model, *flags) as (first, second):
         assert_shares(first, second, 1024)
         # One group of full attention, and two of which only the last 200 tokens are needed.
-        assert second.metric("kvkeep_loaded_objects_total") == 8 + 2 * 2
+        assert second.metric("kvkeep_loaded_objects_total") == PARTS * (8 + 2 * 2)
         # vLLM itself keeps no window in the middle of a prompt.
         branch = PROMPT[:700] + tokens(1, 50)
         second.post("/reset_prefix_cache")
@@ -45,7 +45,7 @@ def test_attention_sinks(tmp_path, options):
     flags = ("--skip-tokenizer-init", "--dtype", "bfloat16")
     with two_servers(tmp_path, options, models.gpt_oss(tmp_path / "model"), *flags) as (first, second):
         assert_shares(first, second, 1024)
-        assert second.metric("kvkeep_loaded_objects_total") == 8 + 1
+        assert second.metric("kvkeep_loaded_objects_total") == PARTS * (8 + 1)
 
 
 def test_a_window_shorter_than_a_chunk_under_preemption(tmp_path, options):

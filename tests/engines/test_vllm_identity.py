@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 import vllm_models as models
-from harness import PATIENT, Vllm, assert_same, tokens, wait_for
+from harness import PARTS, PATIENT, Vllm, assert_same, tokens, wait_for
 
 PROMPT = tokens(0, 600)
 CACHED = 512
@@ -27,12 +27,12 @@ class Site:
         flags = ("--skip-tokenizer-init", "--dtype", "float32", "--block-size", "32", *flags)
         return Vllm(folder / "vllm.log", options, *flags, model=folder / "model", threads=1)
 
-    def assert_misses(self, server, prompt=PROMPT, objects=CACHED // 128, **fields):
+    def assert_misses(self, server, prompt=PROMPT, chunks=CACHED // 128, **fields):
         """Also waits for the saves, which shows that the connector was at work."""
         before = len(self.cluster.objects())
         answer, loaded = server.ask(prompt, **fields)
         assert loaded == 0
-        self.cluster.wait_for_objects(before + objects)
+        self.cluster.wait_for_objects(before + PARTS * chunks)
         return answer
 
 
@@ -44,7 +44,7 @@ def site(cluster):
         site.batch = [tokens(seed, 500) for seed in range(1, 7)]
         site.batch_expected = server.complete_all(site.batch, max_tokens=200)
         assert server.metric("num_preemptions_total") == 0
-        cluster.wait_for_objects(4 + 6 * 5)
+        cluster.wait_for_objects(PARTS * (4 + 6 * 5))
     return site
 
 
@@ -86,10 +86,10 @@ def test_saves_generated_tokens_under_speculation_and_chunked_prefill(site):
     with site.serve(*flags, "--no-enable-prefix-caching") as server:
         next_turn = prompt + server.complete(prompt, max_tokens=200)["token_ids"]
         assert server.metric("spec_decode_num_draft_tokens_total") > 0
-        site.cluster.wait_for_objects(before + 6)
+        site.cluster.wait_for_objects(before + PARTS * 6)
         answer, loaded = server.ask(next_turn)
         assert loaded == 768
-        assert_same(answer, site.assert_misses(server, next_turn, objects=6, cache_salt="recompute"))
+        assert_same(answer, site.assert_misses(server, next_turn, chunks=6, cache_salt="recompute"))
 
 
 def test_embeddings_count_by_their_values(site):
@@ -120,10 +120,12 @@ def test_another_data_type_misses(site):
         site.assert_misses(server)
 
 
-def test_each_rank_keeps_its_own_part(site):
+def test_each_rank_keeps_its_own_part_if_sharing_across_parallelism_is_off(site):
     ranks = ("--tensor-parallel-size", "2")
-    with site.serve(*ranks, "--no-enable-prefix-caching") as server:
-        site.assert_misses(server, objects=2 * CACHED // 128)
+    with site.serve(*ranks, "--no-enable-prefix-caching", share_across_tp=False) as server:
+        site.assert_misses(server)
+        assert server.state() == ("sharing", "only_at_equal_parallelism")
+        assert 'same tensor parallelism, as "share_across_tp" is off' in server.log()
         answer, loaded = server.ask(PROMPT)
     assert loaded == CACHED
     assert_same(answer, site.expected)

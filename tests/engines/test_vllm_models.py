@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import vllm_models as models
-from harness import Vllm, assert_same, together, tokens, wait_for
+from harness import PARTS, Vllm, assert_same, together, tokens, wait_for
 from hit_rate import assert_counted
 from vllm_pair import FLAGS, PROMPT, assert_shares, settle, two_servers
 
@@ -74,7 +74,7 @@ def test_a_hit_that_leaves_no_room_for_a_draft_is_computed(tmp_path, options):
         for end in range(128, 916, 128):
             server.complete(prompt[: end + 2], max_tokens=1)
             server.settle()
-        wait_for(lambda: server.metric("kvkeep_saved_objects_total") == 7, "the saves")
+        wait_for(lambda: server.metric("kvkeep_saved_objects_total") == PARTS * 7, "the saves")
         # vLLM would pad the last one's lone token with empty guesses, which it gets wrong beside other requests.
         for length, hit in (916, 0), (890, 768), (800, 768), (770, 768), (769, 640):
             server.settle()

@@ -6,7 +6,7 @@ import os
 from unittest import mock
 
 import pytest
-from harness import PATIENT, Cluster, connector, tokens, vllm_environment, wait_for
+from harness import PARTS, PATIENT, Cluster, connector, tokens, vllm_environment, wait_for
 
 os.environ |= vllm_environment(threads=1)
 
@@ -247,8 +247,8 @@ def test_a_request_stores_no_more_than_it_allows(engine, cluster, monkeypatch, p
     monkeypatch.setattr(Store, "mark", lambda *arguments: markers.append(arguments))
     engine.ask(prompt, max_tokens=1, **params)
     assert markers == []
-    # One object for each of the three groups.
-    assert len(cluster.objects() - before) == 3 * chunks
+    # The model has three groups.
+    assert len(cluster.objects() - before) == PARTS * 3 * chunks
     score, loaded = engine.ask(prompt)
     assert loaded == chunks
     assert engine.ask(prompt, **params) == (score.expected, 3)
@@ -271,7 +271,7 @@ def test_a_request_learns_how_much_of_it_is_kept(engine, cluster):
     assert kept(prompt, own_keep=601) == (0, 3)
     assert not cluster.kept_bytes()
     assert kept(prompt, own_keep=600) == (3, 3)
-    # Three chunks of full attention, and two of each window. An object has 256 KiB, and barely compresses.
+    # Three chunks of full attention, and two of each window. Each has 256 KiB, and barely compresses.
     assert cluster.kept_bytes() > (3 + 2 * 2) * 200_000
     assert kept(prompt_of(3), own_keep=600) == (3, 0)
     assert kept(prompt_of(3), own_keep=600, max_offload_tokens=2 * CHUNK) == (2, 0)
@@ -329,8 +329,8 @@ def test_a_request_sets_its_own_time_to_live(engine, cluster, monkeypatch):
     engine.ask(prompt_of(1), **{"kvkeep.ttl": 1e-12})
     engine.ask(prompt_of(3), **{"kvkeep.ttl": 1})
     score, _ = engine.ask(lasting := prompt_of(1), **{"kvkeep.ttl": 1e300})
-    wait_for(lambda: sum(saved) >= 3 * 3 + 3, "the brief objects to be saved too")
-    wait_for(lambda: len(cluster.objects() - before) == 3, "the brief objects to expire")
+    wait_for(lambda: sum(saved) >= PARTS * (3 * 3 + 3), "the brief objects to be saved too")
+    wait_for(lambda: len(cluster.objects() - before) == PARTS * 3, "the brief objects to expire")
     assert engine.ask(lasting) == (score.expected, 1)
 
 
@@ -344,7 +344,7 @@ def test_every_key_covers_the_salt(engine, monkeypatch):
 
     monkeypatch.setattr(Store, "save", noting)
     assert [engine.ask(prompt, salt=salt)[1] for salt in (None, "alice", "bob", "alice")] == [0, 0, 0, 3]
-    assert len(set(keys)) == len(keys) == 3 * 3 * 3
+    assert len(set(keys)) == len(keys) == PARTS * 3 * 3 * 3
 
 
 def test_what_vllm_logs_of_a_failed_step_opens_no_object(engine, monkeypatch):

@@ -6,7 +6,7 @@ import re
 import sys
 
 import pytest
-from harness import connector, tokens, vllm_environment, wait_for
+from harness import PARTS, connector, tokens, vllm_environment, wait_for
 
 os.environ |= vllm_environment(threads=1)
 
@@ -93,9 +93,9 @@ def test_it_can_be_tried_and_follows_a_routers_hints(model, options, tmp_path, c
         ask(llm, [5], *malformed, prefetch(token_ids=PROMPT[:640], cache_salt="user"))
         assert caplog.text.count("skipping a kvkeep.prefetch hint") == 3
         # Five chunks of full attention, and the last two of each sliding window.
-        wait_for(lambda: ask(llm, [5]) and count(llm, "prefetched_objects") == 5 + 2 * 2, "the prefetch")
+        wait_for(lambda: ask(llm, [5]) and count(llm, "prefetched_objects") == PARTS * (5 + 2 * 2), "the prefetch")
         assert ask(llm, PROMPT, salt="user") == (expected[0], 640)
         assert origins == {Origin.LOCAL}
 
         assert ask(llm, OTHER, prefetch(), salt="user") == (expected[1], 640)
-        wait_for(lambda: ask(llm, [5]) and count(llm, "prefetched_objects") == 18, "the request's own prefetch")
+        wait_for(lambda: ask(llm, [5]) and count(llm, "prefetched_objects") == PARTS * 18, "the request's own prefetch")

@@ -132,7 +132,7 @@ class HostMover:
     """The client reads and writes CPU tensors where they lie, but for saves that must be checked.
 
     Both calls block, never raise, and return how many leading objects succeeded. `objects` lists the pages of each
-    object, and a save's are the last of its `chain`. `after` comes from `Pages.written`.
+    object, and a save's are the last of its `chain`. `after` comes from `Pages.written`, and `cluster` from a `Route`.
     """
 
     def __init__(self, store: Store) -> None:
@@ -146,8 +146,9 @@ class HostMover:
         objects: Sequence[Sequence[int]],
         after: torch.cuda.Event | None,
         deadline: float,
+        cluster: int = 0,
     ) -> int:
-        return self._store.load(keys, _buffers(pages, objects), deadline)
+        return self._store.of(cluster).load(keys, _buffers(pages, objects), deadline)
 
     @never_raises(0)
     def save(
@@ -158,9 +159,11 @@ class HostMover:
         after: torch.cuda.Event | None,
         deadline: float,
         options: SaveOptions = PLAIN_SAVE,
+        cluster: int = 0,
     ) -> int:
+        store = self._store.of(cluster)
         if pages.is_intact is None:
-            return self._store.save(chain, _buffers(pages, objects), deadline, options)
+            return store.save(chain, _buffers(pages, objects), deadline, options)
         pages.check(objects)
         earlier, size = len(chain) - len(objects), pages.object_bytes(objects)
         batch, saved = max(1, _COPY_BYTES // size), 0
@@ -169,7 +172,7 @@ class HostMover:
             if not pages.may_save(len(objects) - saved) or not copies:
                 break
             end = saved + len(runs)
-            if (saved := saved + self._store.save(chain[: earlier + end], copies, deadline, options)) < end:
+            if (saved := saved + store.save(chain[: earlier + end], copies, deadline, options)) < end:
                 counters.add(dropped_saves=len(objects) - end)
                 break
         return saved

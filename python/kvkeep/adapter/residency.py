@@ -10,7 +10,7 @@ from __future__ import annotations
 import itertools
 import time
 from collections import OrderedDict, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
@@ -27,6 +27,8 @@ class Block(NamedTuple):
     #: The engine's own events that announce it and withdraw it.
     stored: object
     removed: object
+    #: From a `Route`.
+    cluster: int = 0
 
 
 class Residency:
@@ -53,7 +55,12 @@ class Residency:
         self._pending.append(self._thread.submit(lambda: self._withdraw(list(self._announced))))
 
     def take(self) -> list[object]:
-        if not self._pending and self._announced and time.monotonic() >= self._next_sweep and self._store.available:
+        if (
+            not self._pending
+            and self._announced
+            and time.monotonic() >= self._next_sweep
+            and self._store.is_any_available
+        ):
             self._next_sweep = time.monotonic() + _SWEEP_INTERVAL_S
             self._pending.append(self._thread.submit(self._sweep))
         events = []
@@ -85,5 +92,9 @@ class Residency:
         return [self._announced.pop(key).removed for key in reversed(keys)]
 
     def _are_held(self, blocks: list[Block]) -> list[bool]:
-        answers = iter(self._store.exists_locally([key for block in blocks for key in block.keys]))
-        return [sum(next(answers) for _ in block.keys) == len(block.keys) for block in blocks]
+        def ask(cluster: int) -> Iterator[bool]:
+            keys = [key for block in blocks if block.cluster == cluster for key in block.keys]
+            return iter(self._store.of(cluster).exists_locally(keys))
+
+        answers = {cluster: ask(cluster) for cluster in {block.cluster for block in blocks}}
+        return [sum(next(answers[it.cluster]) for _ in it.keys) == len(it.keys) for it in blocks]

@@ -9,6 +9,7 @@ Host memory is plentiful, and an engine leaves the GPU little. So the lanes shar
 
 from __future__ import annotations
 
+import functools
 import queue
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -18,7 +19,7 @@ from typing import TypeAlias
 
 import torch
 
-from .. import Span
+from .. import Load, Span
 from .errors import never_raises
 from .pages import DISCARD, HostMover, Pages
 from .store import PLAIN_SAVE, SaveOptions, Store
@@ -192,19 +193,19 @@ class StagedMover:
         objects: Sequence[Sequence[int]],
         after: torch.cuda.Event | None,
         deadline: float,
+        cluster: int = 0,
     ) -> int:
         pages.check(objects)
-        size = pages.object_bytes(objects)
-        if not (prefix := self._store.locate(keys, deadline, len(keys) * size)):
-            return 0
+        store, size = self._store.of(cluster), pages.object_bytes(objects)
 
-        def move(lane: _Lane, start: int, end: int) -> int:
-            loaded = self._store.read(prefix, start, lane.buffers(end - start, size))
+        def move(load: Load, lane: _Lane, start: int, end: int) -> int:
+            loaded = store.read(load, start, lane.buffers(end - start, size))
             if loaded:
                 lane.to_gpu(pages, objects[start : start + loaded], after)
             return loaded
 
-        return self._loads.run(len(prefix), size, move)
+        with store.open_load(keys, deadline, len(keys) * size) as load:
+            return self._loads.run(len(load), size, functools.partial(move, load)) if load else 0
 
     @never_raises(0)
     def save(
@@ -215,14 +216,15 @@ class StagedMover:
         after: torch.cuda.Event | None,
         deadline: float,
         options: SaveOptions = PLAIN_SAVE,
+        cluster: int = 0,
     ) -> int:
-        earlier = len(chain) - len(objects)
+        store, earlier = self._store.of(cluster), len(chain) - len(objects)
 
         def move(lane: _Lane, start: int, end: int) -> int:
             lane.from_gpu(pages, objects[start:end], after)
             if not pages.may_save(end - start):
                 return 0
-            return self._store.save(chain[: earlier + end], lane.buffers(end - start, size), deadline, options)
+            return store.save(chain[: earlier + end], lane.buffers(end - start, size), deadline, options)
 
         pages.check(objects)
         size = pages.object_bytes(objects)

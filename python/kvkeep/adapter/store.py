@@ -1,11 +1,12 @@
 """The cluster as an engine may see it: once started, every fault in it is a miss, and no call raises.
 
 An outage begins when a lookup gets no answer. Lookups are then skipped, while a thread tries the masters until they
-answer. Saves wait out its first `timeout` seconds, and are then dropped.
+answer. Saves wait out its first `timeout` seconds, and are then dropped. Each group of the cache has its own outages.
 """
 
 from __future__ import annotations
 
+import copy
 import functools
 import logging
 import math
@@ -19,7 +20,7 @@ from contextlib import contextmanager, suppress
 from itertools import zip_longest
 from typing import NamedTuple
 
-from .. import Buffer, ClosedError, CredentialError, Origin, Prefix, RefusedError, Status, last_cause
+from .. import Buffer, ClosedError, CredentialError, Load, Origin, RefusedError, Status, last_cause
 from .._native import size_of
 from .costs import Costs, Sizes, ends_to_weigh, local_head, sizes_of
 from .counters import counters
@@ -27,6 +28,7 @@ from .errors import log, never_raises
 from .identity import Keyspace, Unsupported
 from .load_clock import LoadClock
 from .retries import Retries
+from .routes import Route
 from .settings import Settings
 from .threads import Threads
 from .trace import Trace
@@ -95,7 +97,8 @@ class Store:
     """Prefix calls that report how many leading blocks succeeded. Any thread may call them.
 
     Once the masters fail to answer a lookup there is an outage: lookups are misses at once, and a thread asks the
-    masters until they answer again. `rank` is as in `Settings.connect`.
+    masters until they answer again. `rank` is as in `Settings.connect`. Its calls go to the first group, and those of
+    the stores that `of` gives go to the others.
     """
 
     def __init__(self, settings: Settings, rank: int | None = 0) -> None:
@@ -119,6 +122,42 @@ class Store:
         self._busy: dict[bytes, float] = {}
         self._model = "unnamed"
         self._shown: Keyspace | None = None
+        self._number = 0
+        self._stores = {0: self}
+
+    def of(self, cluster: int) -> Store:
+        """The store of the group with this number. It shares this one's connections, threads and measurements."""
+        if (store := self._stores.get(cluster)) is None:
+            store = copy.copy(self)
+            store.client, store._number = self.client.in_group(cluster), cluster
+            store._outage_began, store._next_sample, store._busy = None, 0.0, {}
+            store = self._stores.setdefault(cluster, store)
+        return store
+
+    @property
+    def has_groups(self) -> bool:
+        return len(self.client.groups) > 1
+
+    @property
+    def is_any_available(self) -> bool:
+        return self.available or any(self.of(cluster).available for cluster in self.client.groups)
+
+    @never_raises(Route())
+    def choose(self, keys: Sequence[bytes], may_move: bool = True) -> Route:
+        """For the prompt with these keys. It takes at most half of the time that its lookup has."""
+        if not (keys and self.has_groups and self.is_any_available):
+            return Route()
+        deadline = time.monotonic() + (timeout := self.settings.lookup_timeout / 2)
+        with self._surviving_refusal():
+            choice = self.client.choose(keys, timeout=timeout)
+            source = choice.source.group
+            if time.monotonic() >= deadline and not self.of(source).available:
+                # No group has answered, so later prompts need not wait for them.
+                for cluster in self.client.groups:
+                    self.of(cluster)._report_outage(f"no answer within {timeout:g} s")
+            # Blocks that are kept must stay with the chain before them.
+            return Route(source, choice.target.group if may_move and not self.settings.keep else source)
+        return Route()
 
     def reach(self) -> None:
         """Waits briefly for the masters. Only a refused credential stops the start."""
@@ -155,7 +194,11 @@ class Store:
             log.info("kvkeep: reached the masters at %s; %s", masters, facts)
         else:
             log.warning(
-                "kvkeep: can't reach %s (%s), so nothing is cached until they answer; %s", masters, cause, facts
+                "kvkeep: can't reach %s (%s), so %snothing is cached until they answer; %s",
+                masters,
+                cause,
+                self._place(),
+                facts,
             )
 
     def show_keyspace(self, keyspace: Keyspace) -> None:
@@ -269,25 +312,34 @@ class Store:
             self.client.remove(key)
 
     def load(self, keys: Sequence[bytes], buffers: Sequence[Buffer], deadline: float) -> int:
-        prefix = self.locate(keys, deadline, len(buffers) * size_of(buffers[0]) if buffers else 0)
-        return self.read(prefix, 0, buffers[: len(prefix)]) if prefix else 0
+        with self.open_load(keys, deadline, len(buffers) * size_of(buffers[0]) if buffers else 0) as load:
+            return self.read(load, 0, buffers[: len(load)]) if load else 0
+
+    @contextmanager
+    def open_load(self, keys: Sequence[bytes], deadline: float, size: int) -> Iterator[Load | None]:
+        """A load of about `size` bytes, which is then `read` in parts with no further lookup."""
+        load = self._open_load(keys, deadline, size)
+        counters.add(failed_loads=len(keys) - len(load or ()))
+        try:
+            yield load
+        finally:
+            if load is not None:
+                with self._surviving_refusal():
+                    load.close()
 
     @never_raises(None)
-    def locate(self, keys: Sequence[bytes], deadline: float, size: int) -> Prefix | None:
-        """The first lookup of a load of about `size` bytes, which is then `read` in parts."""
-        prefix = None
+    def _open_load(self, keys: Sequence[bytes], deadline: float, size: int) -> Load | None:
         if (remaining := deadline - time.monotonic()) > 0:
             with self._surviving_refusal():
                 rate = self.costs.recompute_rate(size, remaining)
-                prefix = self.client.locate_prefix(keys, timeout=remaining, recompute_rate=rate, size=size)
-        counters.add(failed_loads=len(keys) - (len(prefix) if prefix else 0))
-        return prefix
+                return self.client.open_load(keys, timeout=remaining, recompute_rate=rate, size=size)
+        return None
 
     @never_raises(0)
-    def read(self, prefix: Prefix, first: int, buffers: Sequence[Buffer]) -> int:
+    def read(self, load: Load, first: int, buffers: Sequence[Buffer]) -> int:
         origins: list[Origin] = []
         with self.load_clock.timing() as sizes, self._surviving_refusal():
-            origins = self.client.read_prefix(prefix, first, buffers)
+            origins = load.read(first, buffers)
             for origin, buffer in zip_longest(origins, buffers):
                 # What no nearer origin has is asked of a node.
                 sizes[origin or Origin.NODE] += size_of(buffer) if origin else 0
@@ -471,7 +523,10 @@ class Store:
 
     def _report_outage(self, cause: str) -> None:
         if self._begin_outage(since=time.monotonic()):
-            log.warning("kvkeep: nothing is cached until the masters answer again: %s", cause)
+            log.warning("kvkeep: %snothing is cached until the masters answer again: %s", self._place(), cause)
+
+    def _place(self) -> str:
+        return f"in group {self._number}, " if self.has_groups else ""
 
     def _begin_outage(self, since: float) -> bool:
         with self._lock:
@@ -486,7 +541,7 @@ class Store:
             with suppress(ClosedError, *_REFUSALS):
                 if self._probe(self.settings.lookup_timeout) is None and not self._is_off:
                     self._outage_began = None
-                    log.info("kvkeep: the masters answer again")
+                    log.info("kvkeep: %sthe masters answer again", self._place())
                     return
             self._closed.wait(_PROBE_INTERVAL_S)
 

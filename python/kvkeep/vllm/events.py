@@ -49,7 +49,8 @@ class Events(Residency):
     def _chunks(self, whole: Any, lookup: Lookup, group: Group, chunks: int) -> Iterator[Block]:
         for chunk, keys in enumerate(lookup.keys(group.number, range(chunks))):
             stored = _part(whole, chunk * group.object_blocks, (chunk + 1) * group.object_blocks)
-            yield Block(keys, stored, BlockRemoved(stored.block_hashes, self._medium, group.number, locality="LOCAL"))
+            removed = BlockRemoved(stored.block_hashes, self._medium, group.number, locality="LOCAL")
+            yield Block(keys, stored, removed, lookup.route.target)
 
 
 def _part(event: Any, start: int, end: int) -> Any:

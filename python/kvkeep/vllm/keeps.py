@@ -42,8 +42,8 @@ class KeepAnswers:
             self.awaited.clear()
         for client, batch in by_client.items() if self.awaited else ():
             outputs = _unpack(batch)
-            self.held += [(client, it, kept) for it in outputs if (kept := self.awaited.get(it.output.request_id))]
             _pack(batch, [it for it in outputs if it.output.request_id not in self.awaited])
+            self.held += [(client, it, kept) for it in outputs if (kept := self.awaited.get(it.output.request_id))]
         self.awaited.clear()
         for client, last, kept in [entry for entry in self.held if entry[2].done()]:
             self.held = [entry for entry in self.held if entry[1] is not last]

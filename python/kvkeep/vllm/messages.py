@@ -50,6 +50,8 @@ class Load:
     timeout: float
     #: Whether the objects before a missing one are of use. vLLM allows that only if all layers have full attention.
     keeps_prefix: bool = False
+    #: From the request's `Route`. The scheduler chooses for all the workers.
+    cluster: int = 0
 
 
 @dataclass
@@ -59,6 +61,7 @@ class Save:
     adapter: Adapter | None = None
     #: For `Marks`: all of the request's full blocks.
     context: list[Block] = field(default_factory=list)
+    cluster: int = 0
 
 
 @dataclass

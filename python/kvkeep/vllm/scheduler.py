@@ -99,7 +99,7 @@ class Scheduler:
 
     @property
     def state(self) -> State:
-        return self._tracker.state.given_masters(self._store.available)
+        return self._tracker.state.given_masters(self._store.is_any_available)
 
     @property
     @never_raises(False)
@@ -247,6 +247,7 @@ class Scheduler:
         tracked.lookup = self._lookup_of(tracked.names, request.num_tokens)
         if self._loads_on and tracked.most_loaded_tokens and not wants_every_token(request):
             tracked.lookup.readers = self._readers
+        tracked.lookup.may_move = self._saves_on and not tracked.keep
         will_save = self._saves_on and tracked.savable_chunks(request.num_tokens) >= tracked.lookup.most
         self._lookups.start(tracked.lookup, awaits_peers=self._loads_on, is_prefill=will_save and _is_prefill(request))
         if not request.num_preemptions:
@@ -333,7 +334,8 @@ class Scheduler:
         hit = Prefixes(lookup, found, self._groups, self._weights.workers.values(), first)
         loads = {end * chunk_tokens - local_tokens: hit.sizes(end) for end in ends_to_weigh(ends, hit.local_end)}
         wait_s = self._queue.wait(ahead=len(self._room))
-        loaded = self._store.choose_load(loads, hit.hits(ends[-1]), sum(self._loading.values(), Counter()), wait_s)
+        source = self._store.of(found.route.source)
+        loaded = source.choose_load(loads, hit.hits(ends[-1]), sum(self._loading.values(), Counter()), wait_s)
         if loaded != max(loads):
             # vLLM asks again until it has blocks for the request.
             tracked.most_loaded_tokens = loaded or 0
@@ -359,7 +361,7 @@ class Scheduler:
         tracked.awaited_tokens = chunks * self._chunk_tokens
         self._room.park(tracked.request.request_id, tracked.awaited_tokens, tracked.request.num_tokens)
         keeps_prefix = len(tables) == 1 and self._groups[0].is_full
-        return Load(tracked.keyspace, transfers, tracked.load_timeout, keeps_prefix)
+        return Load(tracked.keyspace, transfers, tracked.load_timeout, keeps_prefix, tracked.route.source)
 
     def _plan_saves(self, scheduled: dict[str, int], block_state: Any) -> None:
         """This runs for each request of each step, and few of them end a chunk."""
@@ -392,10 +394,12 @@ class Scheduler:
             if self._is_state_of(tracked, block, tokens)
             and tokens // self._chunk_tokens - 1 not in tracked.saved(group)
         }
-        most_blocks = self._holds.spare_blocks if self._store.takes_saves else 0
+        # Among several clusters, the lookup decides where all of a request's saves go.
+        is_routed, cluster = tracked.found is not None or not self._store.has_groups, tracked.route.target
+        most_blocks = self._holds.spare_blocks if is_routed and self._store.of(cluster).takes_saves else 0
         transfers = tracked.gather(objects, most_blocks, self._groups, bool(self._store.settings.keep or tracked.keep))
         if transfers:
-            save = Save(tracked.keyspace, transfers, tracked.assumed_adapter)
+            save = Save(tracked.keyspace, transfers, tracked.assumed_adapter, cluster=cluster)
             if self._written and scheduled_tokens:
                 save.context = self._written.between(tables, 0, tracked.scanned_tokens)
             number, ended = self._holds.take(save)

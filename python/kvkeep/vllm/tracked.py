@@ -10,6 +10,7 @@ from typing import Any
 
 from ..adapter.costs import Sizes
 from ..adapter.identity import Keyspace
+from ..adapter.routes import Route
 from ..adapter.store import Life, SaveOptions
 from .groups import Group
 from .limits import most_loaded_tokens, most_saved_tokens, seconds
@@ -82,6 +83,10 @@ class Tracked:
         return self.lookup.found.result() if self.lookup and self.lookup.found.done() else None
 
     @property
+    def route(self) -> Route:
+        return self.lookup.route if self.lookup else Route()
+
+    @property
     def assumed_adapter(self) -> Adapter | None:
         lora = self.request.lora_request
         return (lora.lora_int_id, self.adapter) if lora else None
@@ -103,7 +108,7 @@ class Tracked:
     def saved(self, group: int) -> set[int]:
         """After a failed load everything is offered again, which heals the store."""
         found = None if self._has_failed_load else self.found
-        return self._sent[group].union(found.stored[group] if found else ())
+        return self._sent[group].union((found.held or found.stored)[group] if found else ())
 
     def unsaved(self, group: Group, chunks: int) -> list[int]:
         """Until the lookup says otherwise, what vLLM's own cache held is taken to be saved."""

@@ -192,7 +192,7 @@ class Worker:
     @never_raises(0)
     def _load(self, load: Load, transfer: Transfer, part: _Part, after: _Event, deadline: float) -> int:
         keys = object_keys(load.keyspace, part.shard, transfer.group, transfer.names)
-        return self._mover.load(keys, part.pages, transfer.blocks, after, deadline)
+        return self._mover.load(keys, part.pages, transfer.blocks, after, deadline, load.cluster)
 
     @never_raises(0)
     def _save(self, save: Save, transfer: Transfer, after: _Event, deadline: float) -> int:
@@ -202,7 +202,9 @@ class Worker:
         saved = []
         for shard, pages in self._parts[transfer.group]:
             keys = object_keys(save.keyspace, shard, transfer.group, transfer.names)
-            saved.append(self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.options))
+            saved.append(
+                self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.options, save.cluster)
+            )
         return min(saved)
 
     def _count_dropped(self, transfers: list[Transfer]) -> None:
