@@ -15,7 +15,11 @@ use kvkeep_net::ConnectArgs;
 use kvkeep_protocol::limits::MAX_OBJECT_BYTES;
 use kvkeep_units::parse_duration;
 
-use crate::{exit::Failure, operator::parse_timeout, output};
+use crate::{
+    exit::Failure,
+    operator::{check_group, parse_timeout},
+    output,
+};
 
 #[derive(clap::Args)]
 pub struct KeyArgs {
@@ -27,6 +31,9 @@ pub struct KeyArgs {
     /// The deadline of the whole call
     #[arg(long, default_value = "5s", value_parser = parse_timeout)]
     timeout: Duration,
+    /// The group of a put or get: the number of its line in the cluster file [default: 0]. A remove goes to all
+    #[arg(long, value_name = "NUMBER")]
+    group: Option<usize>,
     /// The body rests encrypted under its key. Such objects are found only with this flag
     #[arg(long)]
     encrypt: bool,
@@ -73,10 +80,22 @@ pub struct GetArgs {
 
 impl KeyArgs {
     fn client(&self) -> anyhow::Result<Client> {
-        let mut config = Config::from_list(self.connect.groups()?, &self.tenant);
+        let list = self.connect.groups()?;
+        let group = check_group(&list, self.group.unwrap_or(0))?;
+        ensure!(group == 0 || list.line(group).is_live(), "group {group} is pending or retired");
+        let mut config = Config::from_list(list, &self.tenant);
         config.credentials = self.connect.security.credentials.clone();
         config.encrypt = self.encrypt;
-        Ok(Client::new(config)?.with_timeout(self.timeout))
+        Ok(Client::new(config)?.with_timeout(self.timeout).in_group(group))
+    }
+
+    /// A key may have another value in each group, so a put or a get is about one.
+    fn client_of_one_group(&self) -> anyhow::Result<Client> {
+        let client = self.client()?;
+        if self.group.is_none() && client.groups().len() > 1 {
+            output::note("The cache has several groups, and this uses the first. --group names another.");
+        }
+        Ok(client)
     }
 
     /// Prints the answer, and turns all but a success into a failure.
@@ -111,7 +130,8 @@ fn is_standard_stream(file: &Path) -> bool {
 
 pub fn put(args: PutArgs) -> anyhow::Result<()> {
     let body = read(&args.file).with_context(|| format!("cannot store {}", args.file.display()))?;
-    let client = args.key.client()?.with_options(PutOptions { copies: args.copies, ttl: args.ttl, pin: args.pin });
+    let client =
+        args.key.client_of_one_group()?.with_options(PutOptions { copies: args.copies, ttl: args.ttl, pin: args.pin });
     let answer = client.with_keep(args.keep).put(args.key.key.as_bytes(), &body)?;
     args.key.conclude(Answer { size: body.len() as u64, ..answer })
 }
@@ -140,7 +160,7 @@ pub fn get(args: GetArgs) -> anyhow::Result<()> {
         !(to_stdout && args.key.json),
         "--json needs a file for the object, since both would go to standard output"
     );
-    let (answer, body) = fetch(&args.key.client()?, args.key.key.as_bytes())?;
+    let (answer, body) = fetch(&args.key.client_of_one_group()?, args.key.key.as_bytes())?;
     if answer.is_hit() && to_stdout {
         let mut out = io::stdout().lock();
         return Ok(out.write_all(&body).and_then(|()| out.flush())?);
@@ -152,6 +172,7 @@ pub fn get(args: GetArgs) -> anyhow::Result<()> {
 }
 
 pub fn remove(args: KeyArgs) -> anyhow::Result<()> {
+    ensure!(args.group.is_none(), "a remove goes to every group, so it takes no --group");
     args.conclude(args.client()?.remove(args.key.as_bytes())?)
 }
 

@@ -11,7 +11,7 @@ from ..adapter.releases import Release
 from ..adapter.state import State
 from .uncached import Uncached
 
-RELEASE = Release("SGLang", sglang.__version__, tested=("1.0.1", "1.0.2"))
+RELEASE = Release("SGLang", sglang.__version__, tested=("0.5.21", "0.5.23", "1.0.1", "1.0.2"))
 
 
 class KvkeepStorage(Uncached):
