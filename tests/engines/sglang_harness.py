@@ -11,7 +11,7 @@ import urllib.request
 from pathlib import Path
 
 import torch
-from harness import end, free_port, launch, wait_for
+from harness import end, free_port, launch, state_in, wait_for
 
 from kvkeep.adapter.errors import INTERNAL_ERROR
 
@@ -101,6 +101,9 @@ class Sglang:
 
     def flush(self):
         self.call("/flush_cache?timeout=60", {})
+
+    def state(self):
+        return wait_for(lambda: state_in(self.call("/metrics")), "the gauge")
 
     def count(self, name):
         return sum(map(float, re.findall(rf"^sglang:kvkeep_{name}_total (\S+)$", self.call("/metrics"), re.M)))

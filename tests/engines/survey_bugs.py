@@ -21,6 +21,12 @@ import kvkeep
 
 TOOL, START = 4, sys.monitoring.events.PY_START
 FOLDERS = tuple(str(Path(kvkeep.__file__).with_name(name)) for name in ("vllm", "adapter"))
+#: These are not guarded. They pass vLLM's calls on, are the guards, or keep transfers and their blocks in step.
+TRUSTED = (
+    *("connector.", "guarded_worker.", "barrier.", "calls.", "holds.Holds.release", "holds.Holds._free", "keeps._pack"),
+    *(f"scheduler.Scheduler.{name}" for name in ("admit", "take_plan", "update", "finish", "_or_fail")),
+    *("counters.Counters.add", "metrics.Stats.", "cpu_rope.CpuRope._rotate"),
+)
 
 
 def work(engine, salt):
@@ -52,7 +58,8 @@ def survey(start, arguments):
     with start() as engine, calling(lambda code: seen.add(code) or sys.monitoring.DISABLE):
         expected = work(engine, "sound")
     ours = {f"{Path(it.co_filename).stem}.{it.co_qualname}": it for it in seen if it.co_filename.startswith(FOLDERS)}
-    names = arguments.names or sorted(name for name in ours if "<" not in name)[arguments.part :: arguments.of]
+    guarded = sorted(name for name in ours if "<" not in name and not name.startswith(TRUSTED))
+    names = arguments.names or guarded[arguments.part :: arguments.of]
     for name in names:
 
         def fail(code, broken=ours[name]):

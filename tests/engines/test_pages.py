@@ -257,9 +257,7 @@ def test_the_lanes_touch_no_other_gpu(options, monkeypatch):
     assert contexts == {str(site.device)}
 
 
-def test_a_prefix_costs_the_masters_a_lookup_for_each_load_batch_and_a_reserve_for_each_save_batch(
-    tmp_path, monkeypatch
-):
+def test_a_prefix_costs_the_masters_one_lookup_and_a_reserve_for_each_save_batch(tmp_path, monkeypatch):
     """At a 512th of the real sizes, the prefix is 20 batches of a load."""
     use_sizes(monkeypatch, {name: size // 512 for name, size in REAL_SIZES.items()})
     modelled_cuda.install(monkeypatch)
@@ -268,7 +266,7 @@ def test_a_prefix_costs_the_masters_a_lookup_for_each_load_batch_and_a_reserve_f
             with closing(Site({"masters": cluster.masters, **PATIENT, **more}, "modelled")) as site:
                 cluster.requests.clear()
                 assert site.save() == site.load() == OBJECTS
-                assert (cluster.requests["lookup"], cluster.requests["reserve"]) == (1 + 20, 2)
+                assert (cluster.requests["lookup"], cluster.requests["reserve"]) == (1, 2)
                 # A commit waits a while for the rest of its batch, and a busy machine may take longer.
                 assert cluster.requests["commit"] < 20
 

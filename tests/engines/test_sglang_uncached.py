@@ -28,6 +28,7 @@ def test_an_untested_release(cluster, options, tmp_path):
             in server.log()
         )
         assert "Traceback" not in server.log()
+        assert server.state() == ("off", "untested_release")
 
 
 def test_recurrent_states_that_are_stored_in_8_bits(cluster, options, tmp_path):
@@ -39,6 +40,7 @@ def test_recurrent_states_that_are_stored_in_8_bits(cluster, options, tmp_path):
     with running(Sglang(tmp_path / "log", model, options, *flags, "--hicache-mamba-dtype", "int8")) as [server]:
         assert_serves_without_the_cache(server, cluster, before, length=40)
         assert "WITHOUT THE CACHE, as --hicache-mamba-dtype" in server.log()
+        assert server.state() == ("off", "unsupported_setup")
 
 
 #: SGLang imports it in each rank. It breaks a function of the backend's in the last one.
@@ -70,3 +72,4 @@ def test_a_bug_in_the_backend(cluster, options, tmp_path, monkeypatch, place, ra
     with running(Sglang(tmp_path / "log", model, options, "--tp-size", ranks, **environment)) as [server]:
         assert_serves_without_the_cache(server, cluster, before)
         assert all(text in server.log() for text in (INTERNAL_ERROR, "a bug", "RUNNING WITHOUT THE CACHE"))
+        assert server.state() == ("off", "internal_error")

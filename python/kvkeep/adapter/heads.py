@@ -22,6 +22,7 @@ _SIZES = Harmless(
     "tp_* *_tp_* rank world_size *heads* *partition* *shard* *local* *replicas q_size k_size v_size kv_size",
     "input_size output_size output_sizes output_slices output_ids",
 )
+_SWITCHES = ("do_tensor_parallel_all_gather",)
 
 
 @dataclass(frozen=True)
@@ -51,11 +52,11 @@ def sizes_of_rank(models: Mapping[str, torch.nn.Module]) -> dict[str, str]:
     listed here merely keeps servers of different parallelism apart.
     """
     return {
-        f"{path}.{name}": repr(value if type(value) is int else list(value))
+        f"{path}.{name}": repr(value if isinstance(value, int) else list(value))
         for prefix, model in models.items()
         for path, module in model.named_modules(prefix=prefix)
         for name, value in vars(module).items()
-        if name in _SIZES and _is_whole(value)
+        if (name in _SIZES and _is_whole(value)) or (name in _SWITCHES and isinstance(value, bool))
     }
 
 

@@ -122,14 +122,14 @@ class Store:
         self._busy: dict[bytes, float] = {}
         self._model = "unnamed"
         self._shown: Keyspace | None = None
-        self._number = 0
+        self.cluster = 0
         self._stores = {0: self}
 
     def of(self, cluster: int) -> Store:
         """The store of the group with this number. It shares this one's connections, threads and measurements."""
         if (store := self._stores.get(cluster)) is None:
             store = copy.copy(self)
-            store.client, store._number = self.client.in_group(cluster), cluster
+            store.client, store.cluster = self.client.in_group(cluster), cluster
             store._outage_began, store._next_sample, store._busy = None, 0.0, {}
             store = self._stores.setdefault(cluster, store)
         return store
@@ -242,15 +242,22 @@ class Store:
     def start_match(self, keys: Sequence[bytes], readers: int = 0) -> Future[list[Origin]]:
         return self._threads.submit(self.match, keys, time.monotonic(), readers)
 
-    def worth_loading(self, keys: Sequence[bytes], object_bytes: int, object_tokens: int) -> int:
-        """How many of a prompt's leading keys to load. It waits only as long as `Costs.lookup_wait` advises."""
+    def worth_loading(self, keys: Sequence[bytes], object_bytes: int, object_tokens: int, parts: int = 1) -> int:
+        """How many of a prompt's leading keys to load. It waits only as long as `Costs.lookup_wait` advises.
+
+        Each key stands for so many `parts`, which have `object_bytes` together.
+        """
         try:
-            origins = self.start_match(keys, readers=1).result(self.costs.lookup_wait(len(keys) * object_tokens))
+            origins = self.start_match(keys, readers=parts).result(self.costs.lookup_wait(len(keys) * object_tokens))
         except TimeoutError:
             return 0
         ends = ends_to_weigh(range(1, len(origins) + 1), local_head(origins))
         loads = {end * object_tokens: sizes_of(origins[:end], object_bytes) for end in ends}
-        return (self.choose_load(loads, hits_of(keys, object_bytes, origins)) or 0) // object_tokens if loads else 0
+        return (
+            (self.choose_load(loads, hits_of(keys, object_bytes // parts, origins)) or 0) // object_tokens
+            if loads
+            else 0
+        )
 
     def origins(self, keys: Sequence[bytes], readers: int = 0) -> list[Origin | None]:
         """Where each key would be loaded from, for objects that form no prefix."""
@@ -526,7 +533,7 @@ class Store:
             log.warning("kvkeep: %snothing is cached until the masters answer again: %s", self._place(), cause)
 
     def _place(self) -> str:
-        return f"in group {self._number}, " if self.has_groups else ""
+        return f"in group {self.cluster}, " if self.has_groups else ""
 
     def _begin_outage(self, since: float) -> bool:
         with self._lock:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import json
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 import torch
 
@@ -19,12 +19,17 @@ _RUN_WORDS = 1021
 def digest_tensors(tensors: Iterable[tuple[str, torch.Tensor]]) -> str:
     """SHA-256 over the name, type, shape and every byte of each tensor, on any device."""
     named = sorted(tensors, key=lambda pair: pair[0])
-    for device in {tensor.device for _, tensor in named if tensor.is_cuda}:
-        torch.cuda.synchronize(device)
-    with Threads(_THREADS, "kvkeep-digest") as pool:
-        pieces = list(pool.map(_digest_piece, (piece for _, tensor in named for piece in _pieces(tensor.detach()))))
+    pieces = [piece for pieces in _digest_pieces([tensor for _, tensor in named]) for piece in pieces]
     shapes = [(name, str(tensor.dtype), tuple(tensor.shape)) for name, tensor in named]
     return hashlib.sha256(json.dumps([shapes, pieces]).encode()).hexdigest()
+
+
+def digest_each(tensors: Mapping[str, torch.Tensor]) -> dict[str, str]:
+    """The same for each tensor by itself."""
+    return {
+        name: hashlib.sha256(json.dumps([str(tensor.dtype), tuple(tensor.shape), pieces]).encode()).hexdigest()
+        for (name, tensor), pieces in zip(tensors.items(), _digest_pieces(list(tensors.values())), strict=True)
+    }
 
 
 def checksum_tensors(tensors: Iterable[tuple[str, torch.Tensor]]) -> str:
@@ -84,6 +89,14 @@ def _pieces(tensor: torch.Tensor) -> Iterator[torch.Tensor]:
     else:
         for half in tensor.chunk(2):
             yield from _pieces(half)
+
+
+def _digest_pieces(tensors: list[torch.Tensor]) -> list[list[str]]:
+    for device in {tensor.device for tensor in tensors if tensor.is_cuda}:
+        torch.cuda.synchronize(device)
+    with Threads(_THREADS, "kvkeep-digest") as pool:
+        started = [pool.map(_digest_piece, _pieces(tensor.detach())) for tensor in tensors]
+        return list(map(list, started))
 
 
 def _digest_piece(piece: torch.Tensor) -> str:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import msgspec
@@ -24,14 +24,19 @@ def shard_of(config: HiCacheStorageConfig) -> tuple[int, int]:
     return config.attn_cp_rank * config.tp_size + config.tp_rank, count
 
 
-def describe_pages(names: Sequence[str], keys: Sequence[bytes], extra_info: Any) -> list[Block]:
-    """The pages of a load or a save for which SGLang has supplied an event."""
+def describe_pages(names: Sequence[str], keys: Iterable[Sequence[bytes]], extra_info: Any, cluster: int) -> list[Block]:
+    """The pages of a load or a save for which SGLang has supplied an event. `keys` has each page's."""
     events = ((extra_info and extra_info.extra_info) or {}).get("kv_event_metadata") or {}
     # `DISK` even for a folder in memory: SGLang's host pool has the other medium, and its events would cancel ours.
     # No owner is named, since routers skip the events of one that they don't know.
     medium = StorageMedium.DISK
     return [
-        Block([key], msgspec.structs.replace(event, medium=medium), BlockRemoved(list(event.block_hashes), medium))
-        for name, key in zip(names, keys, strict=False)
+        Block(
+            parts,
+            msgspec.structs.replace(event, medium=medium),
+            BlockRemoved(list(event.block_hashes), medium),
+            cluster,
+        )
+        for name, parts in zip(names, keys, strict=False)
         if (event := events.get(name))
     ]

@@ -15,9 +15,11 @@ from ..adapter.causal import scales_with_length
 from ..adapter.code import package_of
 from ..adapter.facts import BuiltModelFacts, Facts
 from ..adapter.harmless import Harmless
+from ..adapter.heads import without
 from ..adapter.identity import Secret, Unsupported
-from ..adapter.tensors import digest_tensors
+from ..adapter.tensors import digest_each, digest_tensors
 from .harmless import HARMLESS, SCRATCH
+from .heads import Rank, pieces_of
 
 _ENGINE = ("sglang", "sgl_kernel")
 #: SGLang's variables, and those that single kernels read.
@@ -26,6 +28,8 @@ _VARIABLES = ("SGLANG_", "SGL_", "DUMPER_", "CK_MOE", "DG_USE_", "TRTLLM_DISABLE
 _DUMPERS_EDITS = ("DUMPER_SOURCE_PATCHER_CONFIG", "DUMPER_GRAFTER_ENABLE", "DUMPER_SERVER_PORT")
 #: With these arguments some weights lie in files, or in another library's memory.
 _HIDING = ("paged_experts_enable_disk", "kt_weight_path", "enable_hi_engram")
+#: The number of ranks, and how they add up their results, which SGLang chooses by that number.
+_FOLLOW_FROM_TP = Harmless("arguments.tp_size arguments.*allreduce_fusion* arguments.disable_custom_all_reduce")
 
 
 def flag_that_hides_weights() -> str | None:
@@ -74,19 +78,33 @@ def describe_arguments(
     return facts
 
 
-def describe_rank(runners: list[Any], *, named: bool, harmless: Harmless = HARMLESS) -> str:
-    """`runners` are the model's, and then its drafts'."""
+def describe_pieces(runner: Any, rank: Rank) -> dict[str, str]:
+    """The digests of this rank's weights, for `merge`."""
+    return digest_each(pieces_of(runner.model, _held_tensors(runner.model), rank))
+
+
+def describe_rank(
+    runners: list[Any], *, named: bool, harmless: Harmless = HARMLESS, sizes: Mapping[str, str] | None = None
+) -> str:
+    """`runners` are the model's, and then its drafts'.
+
+    With `sizes`, from `sizes_of_rank`, it leaves out the tensor parallelism, and the weights are the caller's to add.
+    """
     arguments = get_context().resolved_server_args_dict()
     settings = describe_arguments(arguments, has_draft=len(runners) > 1, named=named, harmless=harmless)
     modules = BuiltModelFacts(harmless, _ENGINE, named=named)
     for number, runner in enumerate(runners):
         name, config = f"model{number}", runner.model_config
-        settings.values[f"{name} weights"] = digest_tensors(_held_tensors(runner.model).items())
+        if sizes is None:
+            settings.values[f"{name} weights"] = digest_tensors(_held_tensors(runner.model).items())
         settings.add(f"{name} config", config.hf_config)
         settings.add(f"{name} longest sequence", config.context_len if scales_with_length(config.hf_config) else None)
         modules.add_model(name, runner.model)
         modules.add_runner(f"{name} runner", runner, _ENGINE)
     modules.add_patches(_ENGINE)
+    if sizes is not None:
+        modules.values = without(modules.values, sizes)
+        settings.values = {path: text for path, text in settings.values.items() if path not in _FOLLOW_FROM_TP}
     digests = settings.digest_or_secret("settings"), modules.digest_or_secret("modules")
     return Secret.draw() if any(isinstance(digest, Secret) for digest in digests) else "".join(digests)
 

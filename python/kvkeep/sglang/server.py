@@ -20,6 +20,7 @@ from sglang.srt.runtime_context import get_disagg, get_memory, get_mm, get_servi
 
 from ..adapter.costs import Costs
 from ..adapter.errors import log, never_raises
+from ..adapter.heads import sizes_of_rank, tell_of_no_split
 from ..adapter.identity import Keyspace, Secret, Unsupported
 from ..adapter.intercept import intercept, surviving
 from ..adapter.settings import Settings
@@ -28,7 +29,8 @@ from . import older
 from .backups import abandon_lookups, finish_backups
 from .causality import require_causal
 from .harmless import HARMLESS
-from .identity import describe_rank, flag_that_hides_weights, require_sound_attention
+from .heads import find_rank, merge
+from .identity import describe_pieces, describe_rank, flag_that_hides_weights, require_sound_attention
 from .requests import Requests
 from .resending import Resending
 
@@ -58,7 +60,7 @@ class NamedModel:
 
     is_starting = never_saves = False
     served_name = ""
-    resending = None
+    resending = rank = None
     state = State.SHARING
 
     def __init__(self, model_id: str | None) -> None:
@@ -82,9 +84,9 @@ class NamedModel:
 
 
 class Server:
-    """`on_reset` is called when what routers have been told about this server no longer holds."""
+    """`config` is the backend's. `on_reset` is called when what routers have been told no longer holds."""
 
-    def __init__(self, scheduler: Any, settings: Settings, on_reset: Callable[[], None]) -> None:
+    def __init__(self, scheduler: Any, config: Any, settings: Settings, on_reset: Callable[[], None]) -> None:
         if get_mm().trust_mm_content_hashes:
             raise Unsupported("with --trust-mm-content-hashes, media are known by what callers say and not by content")
         older.require_known_shards()
@@ -94,6 +96,12 @@ class Server:
         if self._hiding_flag and not settings.model_id:
             raise Unsupported(f'with {self._hiding_flag} some weights cannot be read, so set "model_id" to name them')
         self._scheduler = scheduler
+        if isinstance(rank := find_rank(self._runners(), config, settings), str):
+            tell_of_no_split(rank)
+        #: None unless pages are stored by head.
+        self.rank = None if isinstance(rank, str) else rank
+        self._sizes = sizes_of_rank({"model0": scheduler.tp_worker.model_runner.model}) if self.rank else None
+        self._is_any_tp = False
         # Under write_back, pages are saved as they leave the device, and so before those that lead to them.
         is_in_order = get_memory().hicache_write_policy != "write_back"
         self.resending = Resending() if settings.keep and is_in_order else None
@@ -141,6 +149,7 @@ class Server:
             (self._changing, State.UNSTABLE_WEIGHTS),
             (self.is_decoding, State.DECODING),
             (self._mixed, State.STALE_CACHE),
+            (not self._is_any_tp, State.SAME_PARALLELISM),
         )
         return self._stopped or next((state for holds, state in causes if holds), State.SHARING)
 
@@ -290,21 +299,33 @@ class Server:
 
     def _identify(self) -> Keyspace | None:
         """A rank's state depends on every rank's weights. None if they can't all be asked."""
-        if (ranks := _ask_ranks(self._describe_rank(), self._running)) is None:
+        if (answers := _ask_ranks(self._describe_rank(), self._running)) is None:
             return None
-        if None in ranks:
+        if None in answers:
             raise RuntimeError("a rank could not describe its model")
-        keyspace = self._base.narrow(ranks=ranks)
+        ranks, pieces = map(list, zip(*answers, strict=True))
+        weights = merge(pieces) if all(pieces) and len(set(ranks)) == 1 else None
+        if self.rank and not weights and not self._running:
+            tell_of_no_split("its ranks' layers differ in a way that kvkeep does not know")
+        self._is_any_tp = bool(weights)
+        if weights:
+            keyspace = self._base.narrow(any_rank=ranks[0], weights=weights)
+        else:
+            keyspace = self._base.narrow(ranks=ranks, **({"pieces": pieces} if any(pieces) else {}))
         return keyspace.private() if any(isinstance(rank, Secret) for rank in ranks) else keyspace
 
     # Even a rank that fails must take part in the gather, or the others would wait for it for ever.
     @never_raises(None)
-    def _describe_rank(self) -> str:
+    def _describe_rank(self) -> tuple[str, dict[str, str]]:
+        runners = self._runners()
+        pieces = describe_pieces(runners[0], self.rank) if self.rank else {}
+        return describe_rank(runners, named=self._named, harmless=self._harmless, sizes=self._sizes), pieces
+
+    def _runners(self) -> list[Any]:
         # SGLang 1.0.2 has renamed it.
         draft = "spec_worker" if hasattr(self._scheduler, "spec_worker") else "draft_worker"
         workers = filter(None, (self._scheduler.tp_worker, getattr(self._scheduler, draft)))
-        runners = [runner for worker in workers for _, runner in worker.weight_update_runners()]
-        return describe_rank(runners, named=self._named, harmless=self._harmless)
+        return [runner for worker in workers for _, runner in worker.weight_update_runners()]
 
 
 @never_raises(None)
@@ -317,10 +338,10 @@ def _is_running(scheduler: Any) -> bool:
     return hasattr(scheduler, "weight_updater")
 
 
-def _ask_ranks(ours: str | None, is_running: bool) -> list[str | None] | None:
+def _ask_ranks(ours: object, is_running: bool) -> list[Any] | None:
     from sglang.srt.distributed.parallel_state import get_world_group
 
-    ranks: list[str | None] = [None] * torch.distributed.get_world_size()
+    ranks: list[Any] = [None] * torch.distributed.get_world_size()
     if is_running:
         return gathered if len(gathered := older.gather_within_message(ours)) == len(ranks) else None
     torch.distributed.all_gather_object(ranks, ours, group=get_world_group().cpu_group)

@@ -6,11 +6,13 @@ SGLang's page hashes cover tokens, media, the salt and the request's extra key. 
 
 from __future__ import annotations
 
+import functools
+import itertools
 import time
 from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import replace
-from typing import Any
+from typing import Any, TypeVar
 
 import sglang
 import torch
@@ -19,7 +21,7 @@ from sglang.srt.mem_cache.memory_pool_host import LogicalHostPool
 
 from ..adapter.counters import counters
 from ..adapter.errors import log, never_raises, or_without_cache
-from ..adapter.identity import Unsupported
+from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.residency import Residency
 from ..adapter.settings import Settings
@@ -32,12 +34,15 @@ from .identity import why_not_cached
 from .logs import shorten_hashes
 from .metrics import publish
 from .pools import Pool
+from .routes import Lead, Routes
 from .server import NamedModel, Server, excuse_rank
 from .uncached import Uncached
 
 #: The entries of the extra configuration that SGLang itself reads.
 _SGLANG_OPTIONS = ("backend_name", "module_path", "class_name", "interface_v1")
 _KV = "kv"
+
+T = TypeVar("T")
 
 
 class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
@@ -76,9 +81,12 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             return
         shorten_hashes()
         self._kv_type = runner and runner.kv_cache_dtype
-        self._model = Server(scheduler, settings, self._withdraw) if scheduler else NamedModel(settings.model_id)
+        self._model = (
+            Server(scheduler, self._config, settings, self._withdraw) if scheduler else NamedModel(settings.model_id)
+        )
         self._store = Store(settings, runner.gpu_id if runner else self._config.tp_rank)
         self._parts.callback(self._store.close)
+        self._routes = Routes(self._store)
         self._residency = Residency(self._store)
         self._parts.callback(self._residency.close)
         self._parts.callback(self._model.close)
@@ -106,7 +114,9 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
                 self._store.settings.require_experimental("DeepSeek V4's compressed pools")
             else:
                 name, model = str(host_pool_name), self._model.served_name
-                self._pools[host_pool_name] = Pool(name, host_pool, self._config, model, self._kv_type)
+                self._pools[host_pool_name] = Pool(
+                    name, host_pool, self._config, model, self._kv_type, self._model.rank
+                )
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
         return self._match([_KV], keys, extra_info)
@@ -143,7 +153,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
 
     @never_raises(None)
     def get_stats(self) -> None:
-        publish(self._model.state.given_masters(self._store.available))
+        publish(self._model.state.given_masters(self._store.is_any_available))
 
     def pending_kv_events(self) -> int:
         self._events += self._residency.take()
@@ -172,9 +182,15 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         self._store.show_keyspace(keyspace)
         page_bytes = sum(pool.page_bytes for pool in pools)
         if self._store.settings.trace:
-            keys, shards = first.keys(keyspace, [*_earlier(extra_info), *names]), shard_of(self._config)[1]
+            keys, shards = first.chains(keyspace, [*_earlier(extra_info), *names])[0], shard_of(self._config)[1]
             self._store.record(keys, first.page_tokens, page_bytes * shards * self._config.pp_size)
-        return self._store.worth_loading(first.keys(keyspace, names), page_bytes, first.page_tokens)
+        store, chains = self._routes.for_lookup(names, self._lead(keyspace)), first.chains(keyspace, names)
+        found = store.worth_loading(chains[0], page_bytes, first.page_tokens, len(chains))
+        return sum(itertools.takewhile(bool, _whole_pages(store, chains[1:], found))) if chains[1:] else found
+
+    def _lead(self, keyspace: Keyspace) -> Lead:
+        """The first pool that holds bytes is the same on every rank."""
+        return functools.partial(next(iter(self._pools.values())).lead_keys, keyspace)
 
     @never_raises(())
     def _restorable(self, transfer: Any, names: list[str]) -> Sequence[int]:
@@ -185,8 +201,10 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             hicache.PoolHitPolicy.ALL_PAGES: len(names),
             hicache.PoolHitPolicy.TRAILING_PAGES: max(1, len(transfer.keys or ())),
         }[transfer.hit_policy]
-        keys, lengths, run = self._pools[transfer.name].keys(keyspace, names), [], 0
-        for length, present in enumerate(self._store.exists(keys), 1):
+        store, lengths, run = self._routes.for_load(names, self._lead(keyspace)), [], 0
+        for length, present in enumerate(
+            _whole_pages(store, self._pools[transfer.name].chains(keyspace, names), len(names)), 1
+        ):
             run = run + 1 if present else 0
             if run >= min(needed, length):
                 lengths.append(length)
@@ -202,9 +220,10 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         # A window or a state is worth the whole prefix before it, which has been loaded by now.
         if _is_prefix(transfer):
             timeout = self._store.costs.load_timeout(len(names) * pool.page_tokens)
-        keys, deadline = pool.keys(keyspace, names), time.monotonic() + min(timeout, LONGEST_CALL_S)
-        loaded = self._store.load(keys, pool.pages(len(names), transfer.host_indices), deadline)
-        self._offer(pool, names, keys[:loaded], extra_info)
+        chains, deadline = pool.chains(keyspace, names), time.monotonic() + min(timeout, LONGEST_CALL_S)
+        store, parts = self._routes.for_load(names, self._lead(keyspace)), pool.pages(len(names), transfer.host_indices)
+        loaded = store.load(_by_page(chains), _by_page(parts), deadline) // len(chains)
+        self._offer(store, pool, names[:loaded], chains, extra_info)
         return loaded
 
     @never_raises(0)
@@ -221,24 +240,32 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         earlier = _earlier(extra_info) if _is_prefix(transfer) else []
         # A keep covers only the keys that it is given.
         skipped = 0 if self._store.settings.keep else max(0, len(earlier) - 1)
-        chain, pages = pool.keys(keyspace, [*earlier[skipped:], *names]), pool.pages(len(names), transfer.host_indices)
+        route = self._routes.for_save(extra_info and extra_info.prefix_keys, names, self._lead(keyspace))
+        heads = pool.chains(keyspace, earlier) if self._store.has_groups else []
+        is_brought = all(self._routes.bring(head, pool.part_bytes, route.target, deadline) for head in heads)
+        store = self._store.of(route.target if is_brought else route.source)
+        heads, parts = pool.chains(keyspace, earlier[skipped:]), pool.pages(len(names), transfer.host_indices)
         may_resend = transfer.name == _KV and self._model.resending and not self._model.resending.has(names)
-        if may_resend and self._store.has_gap(chain[: -len(names)]):
+        if may_resend and any(map(store.has_gap, heads)):
             return 0
         if unsound := len(names) - pool.count_sound(transfer.host_indices):
-            counters.add(dropped_saves=unsound)
-            names, chain, pages = names[:-unsound], chain[:-unsound], pages[:-unsound]
-            if not names:
+            counters.add(dropped_saves=unsound * len(parts))
+            if not (names := names[:-unsound]):
                 return 0
         # No such key is stored. It is the same for every rank and pool that saves up to this page.
-        options = SaveOptions(skipped, beside=[keyspace.key(names[-1])])
-        saved = self._store.save(chain, pages, deadline, options)
-        self._offer(pool, names, chain[-len(names) :][:saved], extra_info)
+        options, chains = SaveOptions(skipped, beside=[keyspace.key(names[-1])]), pool.chains(keyspace, names)
+        saved = min(
+            store.save(head + chain, pages[: len(names)], deadline, options)
+            for head, chain, pages in zip(heads, chains, parts, strict=True)
+        )
+        self._offer(store, pool, names[:saved], chains, extra_info)
         return saved
 
-    def _offer(self, pool: Pool, names: list[str], keys: list[bytes], extra_info: Any) -> None:
+    def _offer(self, store: Store, pool: Pool, names: list[str], chains: list[list[bytes]], extra_info: Any) -> None:
         # Routers match prefixes on full attention.
-        if pool is self._pools.get(_KV, self._first_pool) and (pages := describe_pages(names, keys, extra_info)):
+        if pool is self._pools.get(_KV, self._first_pool) and (
+            pages := describe_pages(names, zip(*chains, strict=True), extra_info, store.cluster)
+        ):
             self._residency.offer(pages)
 
     def _withdraw(self) -> None:
@@ -257,3 +284,13 @@ def _earlier(extra_info: Any) -> list[str]:
 
 def _leading(count: int, keys: list[str] | None) -> list[bool]:
     return [page < count for page in range(len(keys or ()))]
+
+
+def _by_page(parts: Sequence[Sequence[T]]) -> list[T]:
+    return [item for page in zip(*parts, strict=True) for item in page]
+
+
+def _whole_pages(store: Store, chains: list[list[bytes]], count: int) -> list[bool]:
+    """For each of the first `count` pages, whether all of these parts have it."""
+    present = store.exists(_by_page([chain[:count] for chain in chains]))
+    return [all(present[at : at + len(chains)]) for at in range(0, len(present), len(chains))]

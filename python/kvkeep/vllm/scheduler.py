@@ -156,6 +156,9 @@ class Scheduler:
         """vLLM has allocated the request's blocks, and waits for a load of `loaded_tokens`, if any."""
         self._or_fail(self._tracker.admit, request, loaded_tokens)
         if loaded_tokens:
+            # vLLM asks again after a load that failed at once, and would go on loading for ever.
+            if tracked := self._tracker.requests.get(request.request_id):
+                tracked.may_load = False
             load = self._plan_load(request.request_id, tables)
             self._plan.loads[request.request_id] = load or Load(self._weights.keyspace, None, 0)
 
@@ -348,8 +351,6 @@ class Scheduler:
     @never_raises(None)
     def _plan_load(self, request_id: str, tables: tuple[list[int], ...]) -> Load | None:
         tracked = self._tracker.requests[request_id]
-        # vLLM asks again after a load that failed at once, and would go on loading for ever.
-        tracked.may_load = False
         chunks, rest = divmod(tracked.local_tokens + tracked.loaded_tokens, self._chunk_tokens)
         if rest or chunks != tracked.load_chunks:
             return None

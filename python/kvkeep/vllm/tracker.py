@@ -171,7 +171,7 @@ class Tracker:
         """Weights that are in the middle of an update, or asleep, are left alone until something needs them."""
         is_needed, self._is_asked = scheduled or self._is_asked or not self.weights.workers, False
         self._has_only_stepped |= bool(scheduled) and self.barrier is not None and not self._is_embedded
-        return bool(is_needed) and self._off is not State.FAILED and self.weights.start_inspection()
+        return bool(is_needed) and self.weights.start_inspection()
 
     def update(self, report: Report) -> None:
         if report.fault:

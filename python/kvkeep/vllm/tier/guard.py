@@ -134,7 +134,7 @@ class Guard:
 
     @property
     def _is_caching(self) -> bool:
-        return self._tracker._is_cached and self._weights.may_be_cached
+        return not self._tracker.is_off and self._weights.may_be_cached
 
     def _keyspace(self) -> Keyspace:
         """A chunk holds every worker's part, laid out as vLLM's own tier of files has it."""
