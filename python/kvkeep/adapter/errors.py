@@ -55,7 +55,7 @@ def never_raises(fallback: F) -> Callable[[Callable[P, T]], Callable[P, T | F]]:
             try:
                 return function(*args, **kwargs)
             except Exception:
-                report_bug(f"in {function.__qualname__}; going on without it")
+                report_bug(f"in {guarded.__qualname__}; going on without it")
                 return fallback
 
         return guarded

@@ -9,7 +9,6 @@ Host memory is plentiful, and an engine leaves the GPU little. So the lanes shar
 
 from __future__ import annotations
 
-import functools
 import queue
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -19,7 +18,7 @@ from typing import TypeAlias
 
 import torch
 
-from .. import Load, Span
+from .. import Span
 from .errors import never_raises
 from .pages import DISCARD, HostMover, Pages
 from .store import PLAIN_SAVE, SaveOptions, Store
@@ -198,14 +197,14 @@ class StagedMover:
         pages.check(objects)
         store, size = self._store.of(cluster), pages.object_bytes(objects)
 
-        def move(load: Load, lane: _Lane, start: int, end: int) -> int:
-            loaded = store.read(load, start, lane.buffers(end - start, size))
+        def move(lane: _Lane, start: int, end: int) -> int:
+            loaded = store.read(load, start, lane.buffers(end - start, size)) if load else 0
             if loaded:
                 lane.to_gpu(pages, objects[start : start + loaded], after)
             return loaded
 
         with store.open_load(keys, deadline, len(keys) * size) as load:
-            return self._loads.run(len(load), size, functools.partial(move, load)) if load else 0
+            return self._loads.run(len(load), size, move) if load else 0
 
     @never_raises(0)
     def save(
