@@ -25,11 +25,3 @@ Independent tests of 0.5.0 (model-run) saw each of these once, or found it by re
 | K55, a get of 110,000 keys that ran out of time | One of 90,000 keys took 10 to 12 s with a node down |
 | K56, a save that waited 5 s at a quota | On a slow link none took over 0.91 s |
 | A drained disk held 26 blocks again after its node restarted | It adopts its old copies while the new ones are away, and then drains again. Nothing is lost: `a_drained_disk_serves_its_old_copies_only_while_the_new_ones_are_away` |
-
-## After the redesigns of 0.6.0
-
-These come from the last checks of 39fb52c6: three runs of the recorder, with 3.2 million answers under 441 faults, and 2,500 new seeds of the simulator. None gave a wrong value or lost a kept object.
-
-| Check | Lead |
-|---|---|
-| `kvkeep-sim --replay 910121 --turn-back` | A block was evicted, and the one after it stayed. The log had pinned that one by itself, which the rule allows, so the oracle may have missed the pin. That is not confirmed |

@@ -79,6 +79,7 @@ The prototype's table forgot entries on collisions, and at a failover. The sets 
 
 ## Wrong guesses
 
+- Two seeds left a block behind an evicted one. In the one that was traced, a plain save had put that block before a pinned one, which pins it too. The oracle had counted only the pins that calls asked for.
 - The story of a rack that returns empty counted 13 where it allowed 12, and eviction was blamed. Over 20 fills it counts 10 to 13 with these rules, and 10 to 13 with their guards broken. It had relied on one draw.
 - `displaced.rs` seemed to be still needed, for lent disks that evict their copy alone. Such a disk now takes the whole object too.
 - `built_on.rs` and `twins.rs` were expected to go. The first still keeps a victim from being called `EXISTS`, and the second is about copied disk files. Only the tracking of which save counted on which parent went.

@@ -30,7 +30,7 @@ pub(super) struct Subtrees {
     known: BTreeMap<(Epoch, u64), u64>,
     /// The values that calls have brought for each block, with their deadlines.
     offers: BTreeMap<Name, Vec<(Rc<Value>, Duration)>>,
-    /// The blocks that any call has asked to pin or keep.
+    /// The blocks that any call has asked to pin or keep, and those that were pinned because a save put them before such a block.
     protected: BTreeSet<Name>,
     /// Whether any object was stored below the level at which snapshots hold parents.
     may_lack_parents: bool,
@@ -86,6 +86,7 @@ impl Oracle {
                     self.subtrees.evicted_by_entry.push(name);
                 }
             }
+            Change::Pin(name) => _ = self.subtrees.protected.insert(name),
             _ => {}
         }
     }
