@@ -1,14 +1,13 @@
-"""Runs a script for each open bug in the README's known issues. Each is expected to fail until its bug is fixed.
+"""Runs a script for each bug in open/. Each is expected to fail until its bug is fixed.
 
 A script exits 1 if its bug shows, 0 if not, and 2 if it could not set its scene.
-With `--control` it leaves the trigger out, and must exit 0. `open.txt` lists them.
+With `--control` it leaves the trigger out, and must exit 0.
 Each gets a network of its own, which needs root.
 
 The scripts run on real clocks, and one sighting proves that a bug is still there. So each has several tries.
 """
 
 import os
-import re
 import runpy
 import signal
 import socket
@@ -18,6 +17,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import open_bugs
 import pytest
 
 HERE = Path(__file__).parent
@@ -29,7 +29,7 @@ AT_ONCE = max(1, os.cpu_count() // 4)
 OWN_NETWORK = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
 # The engines name files in /dev/shm after process ids, which repeat from one script to the next.
 OWN_NETWORK += ["sh", "-c", 'mount -t tmpfs none /dev/shm && ip link set lo up && "$@"; exit $?', "-"]
-CASES = [line for line in (HERE / "open.txt").read_text().splitlines() if line and not line.startswith("#")]
+CASES = [f"{bug} {script}" for bug, it in open_bugs.read().items() for script in it["scripts"]]
 
 
 class BugShows(Exception):
@@ -38,8 +38,8 @@ class BugShows(Exception):
 
 def run(case, log):
     """Gives the script's exit code, or None if it took too long."""
-    _, kind, script, *flags = case.split()
-    python = [ROOT / "scripts/test-engines", "--run"] if "engines" in kind else [sys.executable]
+    _, script, *flags = case.split()
+    python = [ROOT / "scripts/test-engines", "--run"] if script.startswith("engines/") else [sys.executable]
     env = os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
     with log.open("w") as out:
         command = [*OWN_NETWORK, *python, HERE / script, *flags]
@@ -106,7 +106,7 @@ def test_a_missing_or_broken_script_shows_no_bug(source, tmp_path):
     if source:
         script.write_text(source)
     with pytest.raises(AssertionError, match="no scene"):
-        judge_bug(tries(f"B0 plain {script}", tmp_path / "log"))
+        judge_bug(tries(f"B0 {script}", tmp_path / "log"))
 
 
 @pytest.mark.parametrize("rig", ["any_shape.py", "three_masters.py"])
@@ -116,7 +116,12 @@ def test_a_rig_claims_its_ports_as_local_clusters_do(rig):
         rival.bind(f"\0kvkeep-port-{free_address().split(':')[1]}")
 
 
-def test_the_readme_lists_exactly_these_bugs():
-    known_issues = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    listed = ", ".join(re.findall(r"^\| ([BK]\d.*?) \|", known_issues, re.MULTILINE)).split(", ")
-    assert sorted(listed) == sorted({case.split()[0] for case in CASES})
+def test_the_manual_lists_exactly_these_bugs():
+    assert open_bugs.PAGE.read_text() == open_bugs.page(), "run tests/known_bugs/open_bugs.py"
+
+
+def test_the_readme_names_every_open_loss_and_wrong_answer():
+    readme = (ROOT / "README.md").read_text()
+    serious = [bug for bug, it in open_bugs.read().items() if it["severity"] != "cost"]
+    assert [bug for bug in serious if bug not in readme] == []
+    assert ("No known bug gives a wrong answer or loses an object" in readme) == (not serious)
