@@ -6,7 +6,7 @@ import re
 import sys
 
 import pytest
-from harness import connector, tokens, vllm_environment, wait_for
+from harness import PARTS, connector, tokens, vllm_environment, wait_for
 
 os.environ |= vllm_environment(threads=1)
 
@@ -59,6 +59,10 @@ def prefetch(version="1", **payload):
     return KvHintAction("action", "kvkeep.prefetch", version, payload)
 
 
+def reasons(llm):
+    return [it.labels["reason"] for it in llm.get_metrics() if it.name == "vllm:kvkeep_state" and it.value]
+
+
 def count(llm, name):
     return sum(metric.value for metric in llm.get_metrics() if metric.name == f"vllm:kvkeep_{name}")
 
@@ -67,6 +71,7 @@ def test_it_runs_without_the_cache_and_says_so(model, cluster, options, caplog):
     with running(model, options | {"try_release": "0.98.0"}) as llm:
         answer, _ = ask(llm, PROMPT)
         assert (len(answer), ask(llm, PROMPT)) == (4, (answer, 0))
+        assert reasons(llm) == ["untested_release"]
     assert re.search("WITHOUT THE CACHE. kvkeep is tested with vLLM 0.32.0, .*, and this is 0.99.0", caplog.text)
     assert not cluster.objects()
     assert "kvkeep.vllm.connector" not in sys.modules
@@ -76,6 +81,7 @@ def test_it_can_be_tried_and_follows_a_routers_hints(model, options, tmp_path, c
     options |= {"try_release": "0.99.0"}
     with running(model, options) as elsewhere:
         expected = [ask(elsewhere, prompt, salt="user")[0] for prompt in (PROMPT, OTHER)]
+        assert reasons(elsewhere) == ["none"]
     assert "TRYING AN UNTESTED RELEASE" in caplog.text
 
     origins, loaded = set(), Costs.loaded
@@ -87,9 +93,9 @@ def test_it_can_be_tried_and_follows_a_routers_hints(model, options, tmp_path, c
         ask(llm, [5], *malformed, prefetch(token_ids=PROMPT[:640], cache_salt="user"))
         assert caplog.text.count("skipping a kvkeep.prefetch hint") == 3
         # Five chunks of full attention, and the last two of each sliding window.
-        wait_for(lambda: ask(llm, [5]) and count(llm, "prefetched_objects") == 5 + 2 * 2, "the prefetch")
+        wait_for(lambda: ask(llm, [5]) and count(llm, "prefetched_objects") == PARTS * (5 + 2 * 2), "the prefetch")
         assert ask(llm, PROMPT, salt="user") == (expected[0], 640)
         assert origins == {Origin.LOCAL}
 
         assert ask(llm, OTHER, prefetch(), salt="user") == (expected[1], 640)
-        wait_for(lambda: ask(llm, [5]) and count(llm, "prefetched_objects") == 18, "the request's own prefetch")
+        wait_for(lambda: ask(llm, [5]) and count(llm, "prefetched_objects") == PARTS * 18, "the request's own prefetch")
