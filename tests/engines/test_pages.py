@@ -493,5 +493,6 @@ def test_a_pool_past_32_bit_offsets(site):
 def test_a_save_in_batches_ends_once_the_memory_is_lost(monkeypatch):
     monkeypatch.setattr("kvkeep.adapter.pages._COPY_BYTES", 2 * 64)
     saved, store = [], SimpleNamespace(save=lambda chain, copies, *_: saved.extend(copies) or len(copies))
+    store.of = lambda cluster: store
     pages = Pages([torch.zeros(8, 16)], lambda: len(saved) < 4)
     assert HostMover(store).save([b"key"] * 8, pages, [[page] for page in range(8)], None, 0) == len(saved) == 4
