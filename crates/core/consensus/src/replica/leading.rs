@@ -137,6 +137,20 @@ impl Consensus {
         has_loaded && self.members.voters.contains(who) && self.keeps_up(who)
     }
 
+    /// On the primary: whether the standbys all lag, which makes it the likelier cause, and could elect one of themselves.
+    pub fn holds_up_standbys(&self) -> bool {
+        let standbys = || self.members.all_voters().filter(|who| **who != self.config.me);
+        let hears_all = |who: &Address| self.peers.get(who).is_some_and(|peer| peer.unheard.is_empty());
+        self.members.has_quorum(|who| *who != self.config.me)
+            && standbys().all(|who| self.lags(who) && self.is_live(who) && hears_all(who))
+    }
+
+    /// Steps down, and leaves the next election to the others. Unlike a handover, it waits for no backlog and drops it.
+    pub fn abdicate(&mut self) {
+        self.step_down();
+        self.poll_no_sooner_than(self.clock + 10 * self.config.timings.election);
+    }
+
     pub(super) fn as_primary(&mut self) -> Result<&mut Leading, Refused> {
         self.lead.as_mut().filter(|lead| lead.announced).ok_or(Refused::NotPrimary)
     }

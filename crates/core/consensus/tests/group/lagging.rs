@@ -45,6 +45,23 @@ fn it_is_named_and_not_ready_until_it_has_caught_up() {
     assert_eq!(world.elections, 1);
 }
 
+#[test]
+fn a_primary_whose_own_link_makes_every_standby_lag_can_leave_the_role_to_them() {
+    for seed in 0..20 {
+        let mut world = World::new(3, seed);
+        world.wait_until_healthy();
+        let primary = world.primary().unwrap();
+        assert!(!world.consensus(primary).holds_up_standbys());
+        world.proposal_bytes = 4000;
+        world.narrow.extend((0..3).map(|to| ((primary, to), (NARROW_BYTES_PER_MS, 0))));
+        world.wait_until("both to lag", |world| world.consensus(primary).holds_up_standbys());
+        world.consensus(primary).abdicate();
+        let took = world.wait_until("another primary", |world| world.primary().is_some_and(|it| it != primary));
+        assert!(took < 2000, "seed {seed} took {took} ms");
+        world.wait_for_progress();
+    }
+}
+
 /// K12. The next heartbeats wait behind megabytes of the log.
 #[test]
 fn it_is_named_while_what_was_sent_before_its_link_slowed_is_still_crossing() {

@@ -64,10 +64,15 @@ impl Master {
         for to in self.consensus.peers() {
             self.out.effects.push(Effect::SendToPeer { to, message: ToPeer::Stalled(percent) });
         }
-        if let Role::Primary(_) = self.role
-            && let Some(to) = self.health.successor(now, me, |who| self.consensus.can_take_over(who))
-        {
-            tracing::warn!(%to, "this master keeps stalling, so it hands over");
+        let Role::Primary(_) = self.role else { return };
+        let all_lag = self.consensus.holds_up_standbys();
+        let Some(to) = self.health.successor(now, me, |who| all_lag || self.consensus.can_take_over(who)) else {
+            return;
+        };
+        tracing::warn!("this master keeps stalling, so it gives up the primary's role");
+        if all_lag {
+            self.consensus.abdicate();
+        } else {
             self.as_primary(now, |primary, cx| primary.handover.prepare(cx, None, Some(to)));
         }
     }
