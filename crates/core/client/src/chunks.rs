@@ -1,12 +1,15 @@
 //! A body, a chunk at a time. A chunk is decoded into the caller's buffer only after it has passed, in staging, against
 //! the identity of its block that the lookup gave.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicBool, AtomicU32, Ordering},
+};
 
 use kvkeep_codec::Plan;
 use kvkeep_protocol::{
     Blocks, ChunkPlace,
-    data::{ChunkHeader, Refusal},
+    data::{Begin, ChunkHeader, Refusal},
     probe::{self, Guard},
 };
 
@@ -60,6 +63,8 @@ impl Encoding {
 /// The chunks of one read, which may come in any order and on several threads.
 pub struct Download {
     blocks: Blocks,
+    /// The chunks that were asked for, and whether each of them has come. Other reads may be filling the rest of the block.
+    chunks: Range<u32>,
     has_come: Box<[AtomicBool]>,
     /// The chunks of each block that are not yet in place.
     missing: Box<[AtomicU32]>,
@@ -69,11 +74,22 @@ pub struct Download {
 
 impl Download {
     pub fn new(blocks: Blocks) -> Self {
+        Self::of_chunks(0..blocks.chunks(), blocks)
+    }
+
+    /// What this read asks for.
+    pub fn of(begin: &Begin) -> Self {
+        Self::of_chunks(begin.chunks(), begin.request.blocks().clone())
+    }
+
+    /// All of the chunks, unless there is one block.
+    fn of_chunks(chunks: Range<u32>, blocks: Blocks) -> Self {
         let shape = blocks.shape();
         Self {
             blocks,
-            has_come: (0..shape.chunks()).map(|_| AtomicBool::new(false)).collect(),
-            missing: (0..shape.blocks).map(|_| shape.chunks_per_block().into()).collect(),
+            has_come: chunks.clone().map(|_| AtomicBool::new(false)).collect(),
+            missing: (0..shape.blocks).map(|_| shape.chunks_per_block().min(chunks.len() as u32).into()).collect(),
+            chunks,
             missing_blocks: u32::from(shape.blocks).into(),
             is_flowing: false.into(),
         }
@@ -90,18 +106,20 @@ impl Download {
 
     /// How many of the leading blocks are whole in their buffers.
     pub fn whole_blocks(&self) -> usize {
-        self.missing.iter().take_while(|missing| missing.load(Ordering::Acquire) == 0).count()
+        let are_whole = self.chunks.len() as u32 == self.blocks.chunks();
+        self.missing.iter().take_while(|missing| are_whole && missing.load(Ordering::Acquire) == 0).count()
     }
 
-    /// Checks a staged chunk, and only then has `decode` put it in its place. No place is given twice.
-    /// Says whether every block is now whole.
+    /// Checks a staged chunk, and only then has `decode` put it in its place. No place is given twice, and none that was
+    /// not asked for. Says whether all have now come.
     pub fn deliver(
         &self,
         header: &ChunkHeader,
         staged: &[u8],
         decode: impl FnOnce(ChunkPlace) -> Result<(), Failure>,
     ) -> Result<bool, Failure> {
-        let is_new = self.has_come.get(header.index as usize).is_some_and(|has| !has.swap(true, Ordering::Relaxed));
+        let has_come = header.index.checked_sub(self.chunks.start).and_then(|place| self.has_come.get(place as usize));
+        let is_new = has_come.map_or(probe::broken(Guard::OwnRange), |has| !has.swap(true, Ordering::Relaxed));
         if !is_new {
             return Err(Failure::Refused(Refusal::Malformed));
         }

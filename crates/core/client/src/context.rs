@@ -10,7 +10,7 @@ use kvkeep_protocol::{
 
 use crate::{
     CallError, CallId, Cause, Effect, Failure, Job, Outcome, chain_ends::ChainEnds, group::Group, masters::Masters,
-    matches::Matches, peers::Peers, tally::Tally, timing::Terms, transfers::Transfers,
+    matches::Matches, peers::Peers, piece::Ranges, tally::Tally, timing::Terms, transfers::Transfers,
 };
 
 pub(crate) type FillRandom = dyn FnMut(&mut [u8]) + Send;
@@ -20,6 +20,7 @@ pub(crate) struct Process {
     pub now: Time,
     pub transfers: Transfers,
     pub peers: Peers,
+    pub ranges: Ranges,
     pub effects: Vec<Effect>,
     pub rack: RackId,
     pub has_local_cache: bool,
@@ -37,6 +38,7 @@ pub(crate) struct Context<'a> {
     pub now: Time,
     pub transfers: &'a mut Transfers,
     pub peers: &'a mut Peers,
+    pub ranges: &'a mut Ranges,
     pub effects: &'a mut Vec<Effect>,
     pub rack: RackId,
     pub has_local_cache: bool,
@@ -60,6 +62,7 @@ impl Process {
             now: self.now,
             transfers: &mut self.transfers,
             peers: &mut self.peers,
+            ranges: &mut self.ranges,
             effects: &mut self.effects,
             rack: self.rack,
             has_local_cache: self.has_local_cache,
@@ -127,9 +130,12 @@ pub(crate) trait Task: Send {
     /// These are the first buffers of a read that is under way, and are whole.
     fn progressed(&mut self, _: &mut Context, _buffers: Range<usize>) {}
 
+    /// A read that has waited at the client is about to begin.
+    fn turn_came(&mut self, _: &mut Context, _: TransferId, _buffer: usize) {}
+
     fn queued(&mut self, _: &mut Context, _: TransferId, _buffer: usize, _: Backlog) {}
 
-    fn referred(&mut self, _: &mut Context, _buffer: usize, _peers: Vec<Address>) {}
+    fn referred(&mut self, _: &mut Context, _: TransferId, _buffer: usize, _peers: Vec<Address>) {}
 
     fn transferred(&mut self, _: &mut Context, _: TransferId, _buffer: usize, _: Result<(), Failure>) {}
 

@@ -34,7 +34,7 @@ pub enum Effect {
     Stop(TransferId),
     /// Open a session to this node, unless one is open or opening, and send a ping on it.
     Ping(Address),
-    /// Send this on the node's session, if one is open.
+    /// Open a session to this node, unless one is open or opening, and send this on it.
     Tell(Address, HolderNews),
     /// This many lanes of the node's session should now carry large objects.
     Width(Address, usize),

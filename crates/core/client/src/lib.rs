@@ -19,6 +19,7 @@ mod masters;
 mod matches;
 mod nodes;
 mod peers;
+mod piece;
 mod recompute;
 mod referral;
 mod remove;

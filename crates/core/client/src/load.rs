@@ -6,8 +6,9 @@
 //! A location that the caller has held is looked up again before it is read, unless it is of a [stream](crate::stream) that is under way. Only the masters know that an object has been
 //! removed, has expired or was purged: nodes hear of that later, and local caches never do.
 //!
-//! Keys that follow each other in a run are one [slot](slots), which is read as one transfer.
+//! Keys that follow each other in a run are one [slot](slots), which is [read](reads) as one transfer, or in several if it is one large block.
 
+mod reads;
 mod slots;
 
 use std::{
@@ -18,9 +19,9 @@ use std::{
 
 use kvkeep_protocol::{
     Address, KeyDigest, MAX_RUN_BLOCKS, RequestId, Time,
-    data::{Backlog, DataRequest, Read, Refusal, TransferId},
+    data::{Backlog, TransferId},
     limits::{MAX_BATCH, TRANSFER_TICK, max_lookup_keys},
-    objects::{CopyAt, Found, Lookup, Reply, Request, Stored},
+    objects::{Found, Lookup, Reply, Request, Stored},
     probe::{self, Guard},
     time_for,
 };
@@ -30,7 +31,6 @@ use crate::{
     Answer, CallError, Cause, Effect, Failure, Location, Origin, Outcome, Status, Stream, Wait,
     context::{Context, Step, Task, unexpected_reply},
     recompute::{ON_TIME, can_catch_up},
-    referral::{self, Referral},
     slot::{LocalTry, Slot},
     stream::Member,
     timing::{Backoff, Terms, earliest},
@@ -220,11 +220,6 @@ impl Load {
         }
     }
 
-    /// The slot that a read is now for, if it began at this buffer. Its head may have been split off.
-    fn reader(&self, buffer: usize) -> Option<usize> {
-        self.reading.range(buffer..).next().copied()
-    }
-
     /// Gives a slot its answer. A gap in a prefix also ends every slot after it.
     fn settle(&mut self, cx: &mut Context, index: usize, answer: Answer) {
         self.wants_only(index, 0);
@@ -233,10 +228,7 @@ impl Load {
         self.awaited.take_if(|(awaited, ..)| (index..end).contains(awaited));
         for slot in self.slots.within(index..end) {
             self.open -= slot.answer.replace(answer).map_or(slot.buffers.len(), |_| 0);
-            slot.read.take().into_iter().for_each(|(id, _)| cx.stop(id));
-            if let Some(referral) = &mut slot.referral {
-                referral.stop(cx);
-            }
+            slot.pieces.iter_mut().for_each(|piece| piece.stop(cx));
             if mem::take(&mut slot.local) != LocalTry::Unasked {
                 cx.effects.push(Effect::LeaveLocalCache(self.terms.id, slot.buffers.clone()));
             }
@@ -279,16 +271,15 @@ impl Load {
     fn waits_for(&mut self, cx: &Context) -> Option<Wait> {
         let slot = self.slots.from(self.first_open).iter().find(|slot| slot.answer.is_none())?;
         self.first_open = slot.buffers.start;
-        let from_peer = slot.referral.as_ref().and_then(Referral::transfer);
-        let stage = slot.read.as_ref().map(|(id, _)| *id).or(from_peer).and_then(|id| cx.transfers.stage(id));
-        Some(match (stage, from_peer) {
+        let piece = slot.pieces.first()?;
+        Some(match (piece.transfer().and_then(|id| cx.transfers.stage(id)), piece.copy()) {
             (None, _) if slot.local == LocalTry::Awaited => Wait::LocalCache,
             (None, _) => Wait::Lookup,
             (Some(Stage::Waiting), _) => Wait::ClientQueue,
-            (Some(Stage::Asked), None) => Wait::NodeQueue,
-            (Some(Stage::Asked), Some(_)) => Wait::PeerQueue,
-            (Some(Stage::Flowing), None) => Wait::NodeLink,
-            (Some(Stage::Flowing), Some(_)) => Wait::PeerLink,
+            (Some(Stage::Asked), Some(_)) => Wait::NodeQueue,
+            (Some(Stage::Asked), None) => Wait::PeerQueue,
+            (Some(Stage::Flowing), Some(_)) => Wait::NodeLink,
+            (Some(Stage::Flowing), None) => Wait::PeerLink,
         })
     }
 
@@ -296,7 +287,7 @@ impl Load {
     fn end_all(&mut self, cx: &mut Context, cause: Option<Cause>) {
         for index in Vec::from_iter(self.slots.from(0).iter().map(|slot| slot.buffers.start)) {
             if self.slots[index].answer.is_none() {
-                let answer = cause.map_or_else(|| self.slots[index].at_deadline(cx), Answer::from);
+                let answer = cause.map_or_else(|| self.slots[index].at_deadline(), Answer::from);
                 self.settle(cx, index, answer);
             }
         }
@@ -394,11 +385,6 @@ impl Load {
         self.lookup = Some((cx.masters.ask(cx.now, self.terms.id, Request::Lookup(lookup), cx.effects), indexes));
     }
 
-    /// A slot's buffer, and the bytes before it by which its read is due.
-    fn place(&self, index: usize) -> (usize, u64) {
-        (index, self.bytes_ahead[index].min(self.wanted_bytes))
-    }
-
     fn capacity(&self, index: usize) -> u64 {
         self.bytes_ahead[index + 1] - self.bytes_ahead[index]
     }
@@ -474,7 +460,7 @@ impl Load {
                 return Err(CallError::BufferSize { index, buffer: self.capacity(index), object: size });
             }
             self.settle(cx, index, Cause::DoesNotFit.into());
-        } else if slot.best_copy(cx, 0).is_some() {
+        } else if slot.has_usable_copy() {
             self.to_read.insert(index);
         } else {
             let answer = slot.without_copies();
@@ -497,56 +483,6 @@ impl Load {
         let wait = (ON_TIME / 2 + time_for(self.bytes_ahead[index])).min(self.terms.timeout() / 2);
         if self.awaited.is_none_or(|(awaited, ..)| index <= awaited) {
             self.awaited = otherwise.map(|answer| (index, self.terms.began + wait, answer));
-        }
-    }
-
-    fn read(&mut self, cx: &mut Context, index: usize, copy: CopyAt) {
-        let read = Read { namespace: copy.namespace, blocks: self.slots.blocks(index), generation: copy.generation };
-        let has_time_for_peers = self.terms.deadline - cx.now >= referral::LEAST_TIME;
-        let (place, slot) = (self.place(index), &mut self.slots[index]);
-        let node = (Some(copy.namespace) != cx.own_disk).then(|| copy.address.clone());
-        if slot.stored.as_ref().is_some_and(|stored| stored.copies.len() > 1) {
-            self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
-        }
-        let mut job = cx.transfers.job(&self.terms, place, node, DataRequest::Read(read));
-        job.begin.may_refer = self.is_fresh && slot.referral.is_none() && has_time_for_peers;
-        slot.read = Some((cx.begin_job(&self.terms, job), copy));
-        self.reading.insert(index);
-    }
-
-    /// Reads a referred object from its next peer, or from a node once there is none.
-    fn ask_next_peer(&mut self, cx: &mut Context, index: usize) {
-        let (blocks, end, place) = (self.slots.blocks(index), self.end(cx), self.place(index));
-        let referral = self.slots[index].referral.as_mut().expect("it was referred");
-        if referral.ask_next(cx, &self.terms, end, place, blocks) {
-            self.watch_at = earliest([self.watch_at, Some(cx.now + TRANSFER_TICK), referral.give_up_at()]);
-        } else {
-            self.reading.remove(&index);
-            self.to_read.insert(index);
-        }
-    }
-
-    /// Leaves copies and peers that take much longer than they should.
-    fn move_overdue_reads(&mut self, cx: &mut Context) {
-        for index in self.reading.clone() {
-            if self.slots[index].referral.as_mut().is_some_and(|referral| referral.leave_if_late(cx)) {
-                self.ask_next_peer(cx, index);
-                continue;
-            }
-            let slot = &self.slots[index];
-            self.watch_at = earliest([self.watch_at, slot.referral.as_ref().and_then(Referral::give_up_at)]);
-            let (Some(&(id, _)), Some(other)) = (slot.read.as_ref(), slot.best_copy(cx, self.terms.salt).cloned())
-            else {
-                continue;
-            };
-            if cx.transfers.is_overdue(cx.now, id, &other.address, slot.restarts) {
-                probe::reached("client: left a slow copy");
-                metrics::counter!("kvkeep_client_slow_reads_total").increment(1);
-                cx.stop(id);
-                slot.report_slow(cx, self.slots.keys[index]);
-                self.slots[index].restarts += 1;
-                self.read(cx, index, other);
-            }
         }
     }
 
@@ -653,7 +589,9 @@ impl Task for Load {
         if self.late_at(cx).is_some_and(|at| at <= cx.now) {
             probe::reached("client: a load ended rather than be late");
             cx.transfers.ran_out(self.terms.id);
-            if let Some(referral) = self.reading.first().and_then(|&first| self.slots[first].referral.as_mut()) {
+            if let Some(referral) =
+                self.reading.first().and_then(|&first| self.slots[first].pieces[0].referral.as_mut())
+            {
                 referral.ran_out(cx);
             }
             return Step::Done(self.give_up(cx, None));
@@ -674,10 +612,7 @@ impl Task for Load {
                 to_try_locally.push((index, self.slots.blocks(index)));
                 continue;
             }
-            match slot.best_copy(cx, self.terms.salt).cloned() {
-                Some(copy) => self.read(cx, index, copy),
-                None => _ = self.to_look_up.insert(index),
-            }
+            self.read_idle_pieces(cx, index);
         }
         if !to_try_locally.is_empty() {
             let time_left = self.due_at(cx).map(|due| due - cx.now);
@@ -725,74 +660,31 @@ impl Task for Load {
     }
 
     fn progressed(&mut self, cx: &mut Context, buffers: Range<usize>) {
-        let Some(index) = self.reader(buffers.start) else { return };
-        // The last block is left for the read's end.
-        let (slot, end) = (&self.slots[index], buffers.end.min(self.slots[index].buffers.end - 1));
-        if end > index {
-            probe::reached("client: the head of a range arrived");
-            let origin = if slot.read.is_some() { Origin::Node } else { Origin::Peer };
-            self.split(end);
-            self.arrived(cx, index, origin);
+        self.take_whole_head(cx, buffers);
+    }
+
+    fn turn_came(&mut self, cx: &mut Context, id: TransferId, buffer: usize) {
+        if let Some(at) = self.piece_of(id, buffer) {
+            self.choose_copy_again(cx, at, id);
         }
     }
 
     fn queued(&mut self, cx: &mut Context, id: TransferId, buffer: usize, backlog: Backlog) {
-        let Some(index) = self.reader(buffer) else { return };
-        let slot = &mut self.slots[index];
-        if let Some(referral) = slot.referral.as_mut().filter(|referral| referral.is_asking(id)) {
-            if referral.leave_if_busier(cx, backlog) {
-                self.ask_next_peer(cx, index);
-            }
-            return;
+        if let Some(at) = self.piece_of(id, buffer) {
+            self.leave_long_queue(cx, at, backlog);
         }
-        let Some(other) = slot.less_busy_copy(cx, self.terms.salt, backlog).cloned() else { return };
-        probe::reached("client: left a queue for a shorter one");
-        slot.moves += 1;
-        cx.stop(id);
-        self.read(cx, index, other);
     }
 
-    fn referred(&mut self, cx: &mut Context, buffer: usize, peers: Vec<Address>) {
-        let Some(index) = self.reader(buffer) else { return };
-        let Some((id, copy)) = self.slots[index].read.take() else { return };
-        cx.stop(id);
-        self.slots[index].referral = Some(Referral::new(cx, copy.address, self.slots.blocks(index), peers));
-        self.ask_next_peer(cx, index);
+    fn referred(&mut self, cx: &mut Context, id: TransferId, buffer: usize, peers: Vec<Address>) {
+        if let Some(at) = self.piece_of(id, buffer) {
+            self.follow_referral(cx, at, peers);
+        }
     }
 
     fn transferred(&mut self, cx: &mut Context, id: TransferId, buffer: usize, result: Result<(), Failure>) {
-        let Some(index) = self.reader(buffer) else { return };
-        let (key, slot) = (self.slots.keys[index], &mut self.slots[index]);
-        let Some(bytes) = slot.bytes() else { return };
-        if let Some(referral) = slot.referral.as_mut().filter(|referral| referral.is_asking(id)) {
-            referral.ended(cx, result);
-            return match result {
-                Ok(()) => self.arrived(cx, index, Origin::Peer),
-                Err(_) if probe::broken(Guard::PeersAreHints) => self.settle(cx, index, Status::Miss.into()),
-                Err(_) => self.ask_next_peer(cx, index),
-            };
+        if let Some(at) = self.piece_of(id, buffer) {
+            self.read_ended(cx, at, result);
         }
-        if slot.read.as_ref().is_none_or(|(read, _)| *read != id) {
-            return;
-        }
-        let is_late = self.goal != Goal::Prefetch && cx.now > self.terms.due(self.bytes_ahead[index] + bytes);
-        let is_overloaded = result == Err(Failure::Refused(Refusal::Overloaded));
-        if is_late && result.is_ok() || is_overloaded {
-            slot.report_slow(cx, key);
-        }
-        let Err(failure) = result else { return self.arrived(cx, index, Origin::Node) };
-        probe::reached("client: a read failed");
-        metrics::counter!("kvkeep_client_failed_reads_total").increment(1);
-        slot.read_failed(failure);
-        self.reading.remove(&index);
-        // A disk may have opened in the time that it took to find this node silent.
-        let knows_all = self.is_fresh && slot.stored.as_ref().is_some_and(|stored| !stored.has_hidden_copies);
-        let is_final = is_overloaded || failure == Failure::Silent && knows_all;
-        if is_final && !slot.has_copy_to_retry() && slot.best_copy(cx, 0).is_none() {
-            return self.out_of_copies(cx, index, Cause::from(failure).into());
-        }
-        self.to_read.insert(index);
-        self.backoff.wait(cx.now);
     }
 
     fn give_up(&mut self, cx: &mut Context, cause: Option<Cause>) -> Outcome {

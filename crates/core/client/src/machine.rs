@@ -11,7 +11,7 @@ use std::{
 
 use kvkeep_protocol::{
     Address, ConnectionId, NamespaceId, RackId, Time,
-    data::{Backlog, Holder, HolderNews, MAX_PEERS, Refusal, TransferId},
+    data::{Backlog, DataRequest, Holder, HolderNews, MAX_PEERS, Refusal, TransferId},
     key_spaces::{KeySpace, Matches},
     limits::BULK_BYTES,
 };
@@ -86,6 +86,7 @@ impl Machine {
             now: Time::default(),
             transfers: Transfers::new(settings.streams),
             peers: Default::default(),
+            ranges: Default::default(),
             effects: Vec::new(),
             rack: RackId::NONE,
             has_local_cache: false,
@@ -145,6 +146,11 @@ impl Machine {
     /// Has the client tell nodes that its local cache is served at this address, so that they can name it to other readers.
     pub fn serve_peers_at(&mut self, address: Address) {
         self.process.peers.own_address = Some(address);
+    }
+
+    /// For tests whose blocks are small: one of over twice so many chunks is read in ranges of that many.
+    pub fn read_in_ranges_of(&mut self, chunks: u32) {
+        self.process.ranges.chunks = chunks;
     }
 
     pub fn set_rack(&mut self, label: Option<&str>) {
@@ -343,7 +349,7 @@ impl Machine {
         let Some((call, buffer)) = self.process.transfers.queued(now, id, backlog) else { return };
         peers.truncate(MAX_PEERS);
         let peers = peers.into_iter().map(|holder| self.process.peers.note_rack(holder, self.process.rack)).collect();
-        self.with_task(call, |task, cx| task.referred(cx, buffer, peers));
+        self.with_task(call, |task, cx| task.referred(cx, id, buffer, peers));
         self.advance(call);
     }
 
@@ -371,11 +377,11 @@ impl Machine {
         self.process.transfers.finish(now, id, result, &mut self.process.effects);
     }
 
-    /// What has just come from a node or gone to one is in the local cache too. A small object is not worth a referral.
+    /// What has just gone to a node is in the local cache too. A small object is not worth a referral.
     fn offer_to_serve(&mut self, id: TransferId) {
         if let Some(own_address) = &self.process.peers.own_address
             && let Some(Job { node: Some(node), begin, .. }) = self.process.transfers.get(id)
-            && begin.request.namespace().is_some()
+            && let DataRequest::Write(_) = begin.request
             && begin.request.blocks().bytes() >= BULK_BYTES
         {
             let news = HolderNews::new(
@@ -428,8 +434,9 @@ impl Machine {
     fn deliver_ends(&mut self) {
         loop {
             let mut calls = BTreeSet::from_iter(mem::take(&mut self.process.to_wake));
-            while let Some(&Job { call, ref begin, .. }) = self.process.transfers.next_read() {
+            while let Some(&Job { call, buffer, ref begin, .. }) = self.process.transfers.next_read() {
                 let id = begin.id;
+                self.with_task(call, |task, cx| task.turn_came(cx, id, buffer));
                 self.process.transfers.start_read(self.process.now, id, &mut self.process.effects);
                 calls.insert(call);
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kvkeep_protocol::{
     Address, Blocks, Time,
-    data::{Backlog, DataRequest, Holder, HolderNews, Refusal, TransferId},
+    data::{Backlog, ChunkRange, DataRequest, Holder, HolderNews, Refusal, TransferId},
     limits::TRANSFER_TICK,
     probe,
 };
@@ -22,6 +22,7 @@ pub(crate) const LEAST_TIME: Duration = ON_TIME.saturating_mul(3);
 pub(crate) struct Referral {
     node: Address,
     blocks: Blocks,
+    range: Option<ChunkRange>,
     /// In the node's order.
     untried: Vec<Address>,
     /// Those that lack the object, or have failed.
@@ -40,16 +41,32 @@ struct Asked {
 }
 
 impl Referral {
-    pub fn new(cx: &mut Context, node: Address, blocks: Blocks, peers: Vec<Address>) -> Self {
+    pub fn new(
+        cx: &mut Context,
+        node: Address,
+        (blocks, range): (Blocks, Option<ChunkRange>),
+        mut peers: Vec<Address>,
+    ) -> Self {
         cx.peers.tidy(cx.now, &mut cx.transfers.nodes, cx.effects);
+        peers.retain(|peer| range.is_none() || cx.ranges.are_served_by(cx.now, peer));
         for peer in &peers {
             cx.peers.named(cx.now, peer, cx.effects);
         }
-        Self { node, blocks, untried: peers, gone: Vec::new(), asked: None, met_busy_peer: false, is_windowed: false }
+        Self {
+            node,
+            blocks,
+            range,
+            untried: peers,
+            gone: Vec::new(),
+            asked: None,
+            met_busy_peer: false,
+            is_windowed: false,
+        }
     }
 
-    pub fn is_asking(&self, id: TransferId) -> bool {
-        self.asked.as_ref().is_some_and(|asked| asked.id == id)
+    fn bytes(&self) -> u64 {
+        let bytes = self.range.map_or(0..self.blocks.bytes(), |range| range.bytes(self.blocks.bytes()));
+        bytes.end - bytes.start
     }
 
     /// The read from a peer, if one is being asked.
@@ -79,8 +96,8 @@ impl Referral {
     /// a whole prefix, which must not come through its one link while the nodes of the stripe have room.
     fn has_its_share(&self, cx: &Context, peer: &Address) -> bool {
         let nodes = &cx.transfers.nodes;
-        let at_node = nodes.expected(&self.node, self.blocks.bytes()).max(nodes.backlog(cx.now, &self.node));
-        !self.is_windowed && nodes.has_transfers(peer) && nodes.expected(peer, self.blocks.bytes()) > 2 * at_node
+        let at_node = nodes.expected(&self.node, self.bytes()).max(nodes.backlog(cx.now, &self.node));
+        !self.is_windowed && nodes.has_transfers(peer) && nodes.expected(peer, self.bytes()) > 2 * at_node
     }
 
     /// Asks the next peer for the blocks that are still `missing`. If there is none, the caller goes back to the node
@@ -103,19 +120,21 @@ impl Referral {
         };
         let peer = self.untried.remove(place);
         // A peer is slow if it takes twice as long as the node would. Half of the call's time is kept for the node.
-        let at_node = cx.transfers.nodes.expected_instead(cx.now, &self.node, &peer, self.blocks.bytes());
+        let at_node = cx.transfers.nodes.expected_instead(cx.now, &self.node, &peer, self.bytes());
         // A peer rightly keeps a read waiting while others are due sooner.
         let to_spare =
             terms.recompute.map_or(Duration::ZERO, |recompute| recompute.expiry(terms.began, buffer.1) - cx.now);
         let give_up_at = cx.now + (ON_TIME.max(to_spare / 2) + 2 * at_node).min(ON_TIME.max(end - cx.now) / 2);
         cx.peers.asking(cx.now, &peer);
-        let id = cx.begin(terms, buffer, Some(peer.clone()), DataRequest::Cached(self.blocks.clone()));
+        let mut job = cx.transfers.job(terms, buffer, Some(peer.clone()), DataRequest::Cached(self.blocks.clone()));
+        job.begin.range = self.range;
+        let id = cx.begin_job(terms, job);
         self.asked = Some(Asked { id, peer, since: cx.now, give_up_at });
         true
     }
 
-    /// The read from a peer has ended.
-    pub fn ended(&mut self, cx: &mut Context, result: Result<(), Failure>) {
+    /// The read from a peer has ended. `is_last` says that no other piece of the blocks is missing.
+    pub fn ended(&mut self, cx: &mut Context, result: Result<(), Failure>, is_last: bool) {
         let Some(Asked { peer, .. }) = self.asked.take() else { return };
         match result {
             Ok(()) => {
@@ -123,12 +142,13 @@ impl Referral {
                 cx.peers.served(&peer);
                 // Having been read, the peer's copy is protected from eviction. This client's would be too if it were
                 // offered and read, and so would take room from another object. That pays only if peers are busy.
-                let own = cx.peers.own_address.clone().filter(|_| self.met_busy_peer);
+                let own = cx.peers.own_address.clone().filter(|_| self.met_busy_peer && is_last);
                 let holding =
                     [peer.into()].into_iter().chain(own.map(|address| Holder { address, rack: cx.rack })).collect();
                 self.tell_node(cx, holding);
             }
             Err(Failure::Refused(Refusal::Overloaded)) => self.met_busy_peer = true,
+            Err(Failure::Refused(Refusal::Unsupported)) if self.range.is_some() => cx.ranges.refused_by(cx.now, peer),
             Err(Failure::Refused(Refusal::Absent)) => {
                 probe::reached("client: a peer lacked the object");
                 metrics::counter!("kvkeep_client_peer_misses_total").increment(1);

@@ -1,16 +1,16 @@
-//! Consecutive keys of a load that share one fate: the range of a run that they were found to hold, and the copies of it that
-//! have failed.
+//! Consecutive keys of a load that share one fate: the range of a run that they were found to hold, the [pieces](Piece) of
+//! it that have yet to come, and the copies of it that have failed.
 
-use std::ops::Range;
+use std::{mem, ops::Range};
 
 use kvkeep_protocol::{
-    KeyDigest, Time,
+    Few, KeyDigest, Time,
     data::{Backlog, Refusal, TransferId},
     objects::{CopyAt, Stored},
     probe::{self, Guard},
 };
 
-use crate::{Answer, Cause, Failure, Origin, Status, context::Context, referral::Referral};
+use crate::{Answer, Cause, Failure, Origin, Status, context::Context, piece::Piece};
 
 /// Broken sessions for one object, after each of its copies has had a turn.
 const MAX_BREAKS: u32 = 3;
@@ -38,22 +38,19 @@ pub(crate) struct Slot {
     pub local: LocalTry,
     /// When its bytes were all in its buffer, and where they came from.
     pub arrived: Option<(Time, Origin)>,
-    pub read: Option<(TransferId, CopyAt)>,
-    /// Set once, if a node names peers. While one of them is being asked, there is no `read`.
-    pub referral: Option<Referral>,
+    /// In order. Only a slot of one block has several.
+    pub pieces: Few<Piece>,
+    /// Some piece has come from a node.
+    pub has_used_node: bool,
     /// The masters have said that its disk is about to open.
     pub is_quarantined: bool,
-    /// How often its read has left a queue for a shorter one.
-    pub moves: usize,
-    /// How often its read has been given up as overdue.
-    pub restarts: u32,
     failed: Vec<(CopyAt, Failure)>,
     breaks: u32,
 }
 
 impl Slot {
     pub fn new(buffers: Range<usize>) -> Self {
-        Self { buffers, ..Self::default() }
+        Self { buffers, pieces: [Piece::default()].into(), ..Self::default() }
     }
 
     /// Gives up the keys from this one on. A read goes with them, since blocks arrive in order.
@@ -64,8 +61,8 @@ impl Slot {
             head.count = kept as u16;
             Stored { first: head.first + head.count, count: buffers.len() as u16, ..head.clone() }
         });
-        let (read, referral) = (self.read.take(), self.referral.take());
-        Self { buffers, stored, read, referral, failed: self.failed.clone(), ..*self }
+        let pieces = mem::replace(&mut self.pieces, [Piece::default()].into());
+        Self { buffers, stored, pieces, failed: self.failed.clone(), ..*self }
     }
 
     pub fn is_hit(&self) -> bool {
@@ -77,12 +74,41 @@ impl Slot {
         Some(self.stored.as_ref()?.size * self.buffers.len() as u64)
     }
 
-    /// Of the copies that have not failed and are not being read: the client's own disk, or else the one that should be
-    /// quickest. Ties go to its own rack, and then differently for each `salt`, which spreads the readers of a hot object.
-    pub fn best_copy(&self, cx: &Context, salt: u64) -> Option<&CopyAt> {
-        let (nodes, size) = (&cx.transfers.nodes, self.bytes()?);
-        self.untried_copies().min_by_key(|copy| {
-            let wait = nodes.expected(&copy.address, size).max(nodes.backlog(cx.now, &copy.address));
+    /// Where a piece lies among the slot's bytes.
+    pub fn bytes_of(&self, piece: &Piece) -> Range<u64> {
+        let all = self.bytes().unwrap_or_default();
+        piece.range.map_or(0..all, |range| range.bytes(all))
+    }
+
+    /// The place of the piece that this transfer reads.
+    pub fn piece_of(&self, id: TransferId) -> Option<usize> {
+        self.pieces.iter().position(|piece| piece.transfer() == Some(id))
+    }
+
+    pub fn is_being_read(&self) -> bool {
+        self.pieces.iter().any(|piece| piece.transfer().is_some())
+    }
+
+    pub fn has_several_copies(&self) -> bool {
+        self.stored.as_ref().is_some_and(|stored| stored.copies.len() > 1)
+    }
+
+    /// Those that have not failed.
+    pub fn usable_copies(&self) -> impl Iterator<Item = &CopyAt> {
+        let copies = self.stored.iter().flat_map(|stored| &stored.copies);
+        copies.filter(|&copy| self.failed.iter().all(|(failed, _)| failed != copy))
+    }
+
+    pub fn has_usable_copy(&self) -> bool {
+        self.usable_copies().next().is_some()
+    }
+
+    /// Of the usable copies but one: the client's own disk, or else the one that should be quickest with this piece.
+    /// Ties go to its own rack, and then differently for each `salt`, which spreads the readers of a hot object.
+    pub fn best_copy(&self, cx: &Context, salt: u64, piece: &Piece, but: Option<&CopyAt>) -> Option<&CopyAt> {
+        let (nodes, bytes) = (&cx.transfers.nodes, self.bytes_of(piece));
+        self.usable_copies().filter(|&copy| Some(copy) != but).min_by_key(|copy| {
+            let wait = nodes.expected(&copy.address, bytes.end - bytes.start).max(nodes.backlog(cx.now, &copy.address));
             (
                 Some(copy.namespace) != cx.own_disk,
                 wait.as_millis() / TIE_MILLIS,
@@ -92,32 +118,29 @@ impl Slot {
         })
     }
 
-    /// A copy whose node should be done with the read sooner than the one that has just queued it.
-    pub fn less_busy_copy(&self, cx: &Context, salt: u64, backlog: Backlog) -> Option<&CopyAt> {
+    /// A copy whose node should be done with a piece sooner than the one that has just queued it.
+    pub fn less_busy_copy(&self, cx: &Context, salt: u64, piece: &Piece, backlog: Backlog) -> Option<&CopyAt> {
         // Each move learns of one more node, so as many as there are copies find the best.
-        if self.moves >= self.stored.as_ref()?.copies.len() {
+        if piece.moves >= self.stored.as_ref()?.copies.len() {
             return None;
         }
         let wait = |copy: &CopyAt| cx.transfers.nodes.backlog(cx.now, &copy.address);
-        let best = self.untried_copies().min_by_key(|copy| (wait(copy), shuffled(copy, salt)))?;
+        let others = self.usable_copies().filter(|&copy| Some(copy) != piece.copy());
+        let best = others.min_by_key(|copy| (wait(copy), shuffled(copy, salt)))?;
         backlog.is_worse_than(wait(best)).then_some(best)
     }
 
-    fn untried_copies(&self) -> impl Iterator<Item = &CopyAt> {
-        let tried = || self.failed.iter().map(|(copy, _)| copy).chain(self.read.as_ref().map(|(_, copy)| copy));
-        let copies = self.stored.iter().flat_map(|stored| &stored.copies);
-        copies.filter(move |copy| tried().all(|tried| tried != *copy))
-    }
-
-    /// Tells the primary that the copy being read can't keep up, for `status`.
-    pub fn report_slow(&self, cx: &mut Context, key: KeyDigest) {
-        if let Some((_, copy)) = &self.read {
+    /// Tells the primary that the copy from which a piece is being read can't keep up, for `status`.
+    pub fn report_slow(&self, cx: &mut Context, key: KeyDigest, piece: usize) {
+        if let Some(copy) = self.pieces[piece].copy() {
             cx.masters.tell_slow(cx.now, (key, copy.namespace), cx.effects);
         }
     }
 
-    pub fn read_failed(&mut self, failure: Failure) {
-        self.failed.extend(self.read.take().map(|(_, copy)| (copy, failure)));
+    /// A copy has failed for one piece, and so for all that are being read from it. Those that have come are kept.
+    pub fn copy_failed(&mut self, cx: &mut Context, copy: CopyAt, failure: Failure) {
+        self.pieces.iter_mut().filter(|piece| piece.copy() == Some(&copy)).for_each(|piece| piece.stop(cx));
+        self.failed.push((copy, failure));
     }
 
     /// Takes a list of the object's copies, and gives another turn to those whose failure may have passed.
@@ -146,12 +169,12 @@ impl Slot {
         doubt.map(Cause::from).or(self.stored.as_ref()?.has_hidden_copies.then_some(Cause::Offline))
     }
 
-    pub fn at_deadline(&self, cx: &Context) -> Answer {
+    pub fn at_deadline(&self) -> Answer {
         match self.stored {
             _ if self.is_quarantined => Cause::NotReady.into(),
             None => Cause::NoPrimary.into(),
             // Never a miss, since only the masters know whether the object has moved.
-            Some(_) if self.read.is_none() && self.best_copy(cx, 0).is_none() => {
+            Some(_) if !self.has_usable_copy() && self.pieces.iter().all(|piece| piece.read.is_none()) => {
                 if probe::broken(Guard::MissNeedsLookup) {
                     return self.without_copies();
                 }

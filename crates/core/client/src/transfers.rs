@@ -64,7 +64,7 @@ pub(crate) struct Ended {
 
 impl Transfer {
     fn bytes(&self) -> u64 {
-        self.job.begin.request.blocks().bytes()
+        self.job.begin.bytes()
     }
 
     fn direction(&self) -> usize {
@@ -153,7 +153,10 @@ impl Transfers {
         let begin = &mut transfer.job.begin;
         begin.time_left_ms = terms.millis_left(now);
         if let Some(recompute) = terms.recompute {
-            let expiry = recompute.expiry(terms.began, begin.bytes_ahead + bytes);
+            // A range is worth waiting for as long as its block is.
+            let all = begin.request.blocks().bytes();
+            let rest = all - begin.range.map_or(0, |range| range.bytes(all).start);
+            let expiry = recompute.expiry(terms.began, begin.bytes_ahead + rest);
             begin.time_left_ms = begin.time_left_ms.min(millis(expiry - now));
             // A node allows a nanosecond for each byte ahead.
             begin.bytes_ahead = (terms.due(begin.bytes_ahead).min(terms.deadline) - now).as_nanos() as u64;
@@ -166,6 +169,13 @@ impl Transfers {
     /// A read that may leave the [`Intake`] now. It does with [`Self::start_read`].
     pub fn next_read(&self) -> Option<&Job> {
         self.get(self.intake.next()?)
+    }
+
+    /// Has a read that has not begun go to another node.
+    pub fn redirect(&mut self, id: TransferId, node: Address, request: DataRequest) {
+        if let Some(Transfer { job, running: None, .. }) = self.all.get_mut(&id) {
+            (job.node, job.begin.request) = (Some(node), request);
+        }
     }
 
     pub fn start_read(&mut self, now: Time, id: TransferId, out: &mut Vec<Effect>) {

@@ -7,6 +7,10 @@
 pub enum Guard {
     /// Broken: a streaming load goes by its first lookup, however long it has been held and whatever its client has removed.
     HeldStreams,
+    /// Broken: a block is a hit once any range of it has come.
+    WholeBlocks,
+    /// Broken: a read of a range takes any chunk of its block for one of its own.
+    OwnRange,
     /// Broken: a namespace opens with an empty free map.
     RebuildFromRecords,
     /// Broken: lookups and reads are served in quarantine.

@@ -326,10 +326,9 @@ impl State {
                 deferred.flush(session);
             }
             Effect::Tell(node, news) => {
-                if let Some(session) = self.sessions.get(&node) {
-                    session.tell(news);
-                    deferred.flush(session.clone());
-                }
+                let session = self.sessions.to(&node);
+                session.tell(news);
+                deferred.flush(session);
             }
             Effect::Width(node, width) => self.sessions.widen(&node, width),
             Effect::Disconnect(node) => self.sessions.close(&node),

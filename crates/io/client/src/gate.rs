@@ -21,7 +21,7 @@ pub(crate) struct Gate(RwLock<Few<Option<Arc<Spans>>>>);
 impl Gate {
     /// # Safety
     /// Each buffer's memory must stay valid until the gate is closed for it. If anything is decoded through it, the memory must
-    /// be writable, no other gate may be open on it unless it is [shared](Spans::share), and no place may be given twice.
+    /// be writable, no other gate may be given the same places unless it is [shared](Spans::share), and no place may be given twice.
     pub unsafe fn open(buffers: impl IntoIterator<Item = Arc<Spans>>) -> Self {
         Self(RwLock::new(buffers.into_iter().map(Some).collect()))
     }

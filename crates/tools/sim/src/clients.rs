@@ -125,6 +125,8 @@ impl World {
         if self.plan.local_cache {
             machine.use_local_cache();
         }
+        // A block of three chunks is then read in ranges.
+        machine.read_in_ranges_of(1);
         if self.plan.peers {
             machine.serve_peers_at(address(host));
         }

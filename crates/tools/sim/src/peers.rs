@@ -1,8 +1,8 @@
 //! Workers that serve each other, at their worst. Nodes keep the production list of holders, and also name hosts that never
 //! had the object: other tenants' workers, dead ones and nodes. A peer may lack the object, evict it while it sends it, damage
-//! it, send another's, or crawl. The faults that kill, restart, freeze and cut off clients do the same to peers.
+//! it, send another's or the wrong range of it, or crawl. The faults that kill, restart, freeze and cut off clients do the same to peers.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use kvkeep_protocol::{
     Address, Blocks, Principal,
@@ -27,6 +27,8 @@ enum Flaw {
     Crawls,
     /// Alters an encrypted chunk, and gives it the right checksum.
     Forges,
+    /// Sends a sound chunk of the block, from outside the range that was asked for.
+    Strays,
 }
 
 impl World {
@@ -55,7 +57,14 @@ impl World {
     }
 
     /// It is a read's turn at a host that may have the object in its local cache.
-    pub fn send_cached(&mut self, id: TransferId, host: HostId, reader: &Principal, blocks: &Blocks) {
+    pub fn send_cached(
+        &mut self,
+        id: TransferId,
+        host: HostId,
+        reader: &Principal,
+        blocks: &Blocks,
+        chunks: Range<u32>,
+    ) {
         if self.principal(host) != *reader {
             probe::reached("sim: asked a node or another tenant as a peer");
             return self.answer(id, host, Err(Refusal::Absent));
@@ -66,11 +75,12 @@ impl World {
         };
         let body = chunks_of(&body, blocks);
         let forges = if self.plan.encrypts { Flaw::Forges } else { Flaw::None };
-        let flaws = [Flaw::Evicts, Flaw::Damages, Flaw::Mistakes, Flaw::Crawls, forges];
+        let strays = if chunks.len() < body.len() { Flaw::Strays } else { Flaw::None };
+        let flaws = [Flaw::Evicts, Flaw::Damages, Flaw::Mistakes, Flaw::Crawls, forges, strays, strays];
         let flaw = flaws.get(self.rng.random_range(0..20)).copied().unwrap_or(Flaw::None);
-        let flawed_chunk = self.rng.random_range(0..body.len() as u32);
-        for (stored, index) in body.iter().zip(0..) {
-            let mut stored = stored.clone();
+        let flawed_chunk = self.rng.random_range(chunks.clone());
+        for index in chunks.clone() {
+            let mut stored = body[index as usize].clone();
             let mut header = ChunkHeader::new(id, blocks, index, &stored);
             let mut delay = self.network_delay() * index;
             match if index == flawed_chunk { flaw } else { Flaw::None } {
@@ -93,6 +103,12 @@ impl World {
                     self.rng.fill(&mut stored[..]);
                     let other = Blocks { object: self.rng.random::<u128>().into(), ..blocks.clone() };
                     header = ChunkHeader::new(id, &other, index, &stored);
+                }
+                Flaw::Strays => {
+                    probe::reached("sim: a peer sent a chunk of another range");
+                    let other = chunks.end % body.len() as u32;
+                    stored = body[other as usize].clone();
+                    header = ChunkHeader::new(id, blocks, other, &stored);
                 }
                 Flaw::Forges => {
                     stored[0] ^= 1;

@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     rc::Rc,
     time::Duration,
 };
@@ -83,6 +84,13 @@ impl World {
 
     /// A request has reached a node. `body` is the source of a write.
     pub fn serve(&mut self, host: HostId, from: Session, principal: Principal, begin: Begin, body: Option<Body>) {
+        // As a node or worker of the last release does.
+        if begin.range.is_some() && (host as u64 + self.plan.seed).is_multiple_of(5) {
+            return self.answer(begin.id, host, Err(Refusal::Unsupported));
+        }
+        assert!(begin.has_valid_range(), "a node would refuse {begin:?}");
+        let (chunks, all_chunks) = (begin.chunks(), u64::from(begin.request.blocks().chunks()));
+        let share = |bytes: u64| bytes * begin.chunks().len() as u64 / all_chunks;
         if self.refer(host, &principal, &begin) {
             return;
         }
@@ -100,10 +108,10 @@ impl World {
                     (Err(refusal), _) => return self.answer(id, host, Err(refusal)),
                 };
                 let bytes = reader.stored_bytes();
-                (0, bytes, Box::new(move |world| world.send_chunks(id, host, read, Rc::new(reader))))
+                (0, share(bytes), Box::new(move |world| world.send_chunks(id, host, read, chunks, Rc::new(reader))))
             }
             DataRequest::Cached(blocks) => {
-                (0, blocks.bytes(), Box::new(move |world| world.send_cached(id, host, &principal, &blocks)))
+                (0, begin.bytes(), Box::new(move |world| world.send_cached(id, host, &principal, &blocks, chunks)))
             }
             DataRequest::Write(write) => {
                 let (bytes, body) = (write.grant.footprint(), body.expect("a write has a body"));
@@ -199,8 +207,8 @@ impl World {
     }
 
     /// As on several lanes, the chunks go independently and arrive in any order.
-    fn send_chunks(&mut self, id: TransferId, host: HostId, read: Read, reader: Rc<Reader>) {
-        for index in 0..read.blocks.chunks() {
+    fn send_chunks(&mut self, id: TransferId, host: HostId, read: Read, chunks: Range<u32>, reader: Rc<Reader>) {
+        for index in chunks {
             let (key, reader, delay) = (ChunkKey::new(&read, index), reader.clone(), self.network_delay() * index);
             self.step(host, delay, move |world| world.read_chunk(id, host, key, reader, index));
         }

@@ -81,10 +81,10 @@ impl Transfers {
 impl World {
     /// `None` if the node is down, in which case the transfer breaks.
     fn open_transfer(&mut self, from: HostId, node: HostId, purpose: Purpose) -> Option<TransferId> {
-        let download = Download::new(match &purpose {
-            Purpose::Job(job) => job.begin.request.blocks().clone(),
-            Purpose::Fetch { order, .. } | Purpose::Store(order) => order.write.blocks.clone(),
-        });
+        let download = match &purpose {
+            Purpose::Job(job) => Download::of(&job.begin),
+            Purpose::Fetch { order, .. } | Purpose::Store(order) => Download::new(order.write.blocks.clone()),
+        };
         let id = self.transfers.next_id();
         self.transfers.wanted.insert(id, Transfer { from: self.process(from), node, purpose, download });
         if !self.hosts[node].up {

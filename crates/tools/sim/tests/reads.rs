@@ -1,4 +1,6 @@
-//! Every promise holds for streaming loads, and each broken guard of theirs is caught.
+//! Every promise holds for streaming loads and for blocks that are read in ranges, and each broken guard of theirs is caught.
+
+use std::time::Duration;
 
 use kvkeep_protocol::probe::Guard;
 use kvkeep_sim::{Plan, Promise, run};
@@ -30,4 +32,40 @@ fn streaming_loads_keep_every_promise() {
 #[test]
 fn trusting_the_lookup_of_a_held_stream_is_caught() {
     assert!(is_caught(streaming, Guard::HeldStreams, Promise::RightBytes));
+}
+
+fn in_ranges(seed: u64) -> Plan {
+    Plan {
+        max_object_bytes: 1_400_000,
+        disk_bytes: 8 << 20,
+        keys: 8,
+        call_gap: Duration::from_millis(150),
+        roomy: false,
+        peers: !seed.is_multiple_of(3),
+        recomputes: seed.is_multiple_of(2),
+        encrypts: seed % 4 == 1,
+        ..Plan::from_seed(seed)
+    }
+}
+
+#[test]
+fn blocks_that_are_read_in_ranges_keep_every_promise() {
+    let paths = [
+        "client: read a block in ranges",
+        "client: went back from ranges to a whole block",
+        "client: read from a peer",
+        "client: left a slow copy",
+        "sim: a peer sent a chunk of another range",
+    ];
+    keep_every_promise(in_ranges, 40, &paths);
+}
+
+#[test]
+fn taking_part_of_a_block_for_a_hit_is_caught() {
+    assert!(is_caught(in_ranges, Guard::WholeBlocks, Promise::RightBytes));
+}
+
+#[test]
+fn taking_a_chunk_of_another_range_is_caught() {
+    assert!(is_caught(in_ranges, Guard::OwnRange, Promise::RightBytes));
 }

@@ -7,6 +7,7 @@ mod local_cache;
 mod masters;
 mod overload;
 mod peers;
+mod ranges;
 mod recompute;
 mod reports;
 mod runs;

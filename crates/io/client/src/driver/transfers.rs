@@ -53,7 +53,7 @@ impl State {
         };
         pending.origins[buffers.clone()].fill(if generation.is_none() { Origin::Peer } else { Origin::Node });
         let body = match &begin.request {
-            DataRequest::Read(_) | DataRequest::Cached(_) => Body::Read(Download::new(blocks.clone())),
+            DataRequest::Read(_) | DataRequest::Cached(_) => Body::Read(Download::of(&begin)),
             DataRequest::Write(write) => Body::Write {
                 run: blocks.clone(),
                 encodings: pending.encodings[buffers.clone()].into(),
@@ -62,8 +62,8 @@ impl State {
         };
         #[allow(unsafe_code)]
         // SAFETY: the memory is valid until the call is done, and by then the machine has stopped this transfer or heard
-        // of its end, both of which close the gate. It runs one read at a time into a buffer, a `Download` gives each
-        // range once, and an `Operation` pairs reads only with sinks.
+        // of its end, both of which close the gate. The reads that it runs into a buffer at one time ask for different
+        // chunks, a `Download` gives only its own and each once, and an `Operation` pairs reads only with sinks.
         let gate = unsafe { Gate::open(pending.spans(buffers.clone())) };
         let fillers = match (&body, &self.local) {
             (Body::Write { .. }, Some(local)) => local.fillers_for_save(blocks, pending.patience),
