@@ -56,6 +56,9 @@ pub struct Args {
     /// Don't give that rate to the clients as their `recompute_rate`, so that only --timeout ends a load
     #[arg(long)]
     pub no_recompute_rate: bool,
+    /// Match each prompt first, and give its load only as long as the match may take to be on time, in place of --timeout
+    #[arg(long, requires = "no_recompute_rate", conflicts_with = "peer")]
+    pub on_time_timeout: bool,
     /// Send every turn of a session to the same client. Otherwise requests go to the clients in turn
     #[arg(long)]
     pub affinity: bool,

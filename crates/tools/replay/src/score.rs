@@ -8,6 +8,9 @@ use kvkeep::Waits;
 use kvkeep_cluster::percentile;
 use serde::Serialize;
 
+/// What every load may take, besides the time for its bytes.
+pub const LEAST_ALLOWED: Duration = Duration::from_millis(100);
+
 /// What became of one request. Times are from the start of the replay.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Outcome {
@@ -49,7 +52,7 @@ impl Outcome {
     }
 
     pub fn on_time_bytes(&self) -> u64 {
-        let allowed = Duration::from_millis(100) + self.time_for_hits;
+        let allowed = LEAST_ALLOWED + self.time_for_hits;
         if self.wrong_bytes == 0 && self.load_time() <= allowed { self.hit_bytes } else { 0 }
     }
 }

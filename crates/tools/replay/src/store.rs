@@ -5,14 +5,14 @@ use std::{
     num::NonZeroU64,
     sync::{Arc, Mutex},
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail};
 use kvkeep::{Answer, Choice, Client, Completion, Error, Operation, Origin, PutOptions, Status, Waits};
 use kvkeep_cluster::Worker;
 
-use crate::{Args, Key, victim::Victim};
+use crate::{Args, Key, score::LEAST_ALLOWED, victim::Victim};
 
 /// As in python/kvkeep/adapter/staging.py.
 const LANES: usize = 8;
@@ -67,12 +67,26 @@ pub trait Store: Sync {
 pub struct Kvkeep {
     worker: Worker,
     victim: Option<Arc<Victim>>,
+    /// In bytes a second, if each load's timeout is its time to be on time.
+    on_time_rate: Option<u64>,
 }
 
 impl Kvkeep {
     pub fn new(args: &Args, worker: Worker, victim: Option<Arc<Victim>>) -> Self {
         let options = PutOptions { copies: args.copies, ..PutOptions::default() };
-        Self { worker: worker.map(|client| client.with_timeout(args.timeout).with_options(options)), victim }
+        let on_time_rate = args.on_time_timeout.then_some(args.on_time_rate);
+        Self {
+            worker: worker.map(|client| client.with_timeout(args.timeout).with_options(options)),
+            victim,
+            on_time_rate,
+        }
+    }
+
+    fn with_timeout(&self, client: Client, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Client, Error> {
+        let (Some(rate), began) = (self.on_time_rate, Instant::now()) else { return Ok(client) };
+        let matched: usize = buffers[..client.match_prefix(keys)?].iter().map(|buffer| buffer.len()).sum();
+        let allowed = LEAST_ALLOWED + Duration::from_secs_f64(matched as f64 / rate as f64);
+        Ok(client.with_timeout(allowed.saturating_sub(began.elapsed())))
     }
 }
 
@@ -119,7 +133,8 @@ impl Store for Kvkeep {
             choice => choice?,
         };
         let held = self.victim.as_ref().map_or_else(Vec::new, |victim| victim.is_known_to_hold(keys));
-        let loaded = match stream(&client.with_recompute_rate(recompute_rate), keys, buffers) {
+        let loading = self.with_timeout(client.with_recompute_rate(recompute_rate), keys, buffers);
+        let loaded = match loading.and_then(|client| stream(&client, keys, buffers)) {
             Err(Error::Closed) => Loaded::ending_now(0, 0, true),
             loaded => loaded?,
         };
