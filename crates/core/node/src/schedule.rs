@@ -16,6 +16,8 @@
 //! its own queue, which all tenants share. Slow peers then wait only for each other. If it is the node that is full, all peers
 //! are late, and still take turns.
 //!
+//! A peer that is frozen looks like a full link too, once it has a turn. So one that waits must show that it is running.
+//!
 //! No decision walks the peers, and a tick walks only those that have a turn.
 
 mod drive;
@@ -204,6 +206,16 @@ impl<P: Ord + Clone> Scheduler<P> {
             self.tenants.remove(&tenant);
             self.shares.forget(tenant);
             self.queues.iter_mut().for_each(|queue| queue.forget(tenant));
+        }
+        self.dispatch(now);
+    }
+
+    /// A silent peer's waiting transfers keep their ranks, but get no turn and count toward nobody's wait.
+    pub fn set_silent(&mut self, now: Time, peer: &P, is_silent: bool) {
+        for name in (0..self.drives.len()).map(|drive| (peer.clone(), drive)) {
+            if self.flows.contains_key(&name) {
+                self.change(&name, |flow| flow.is_silent = is_silent);
+            }
         }
         self.dispatch(now);
     }

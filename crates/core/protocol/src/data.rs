@@ -53,6 +53,8 @@ pub enum ToNode {
     Holders(HolderNews),
     /// Sent only if the write's [credit](FromNode::Credit) allowed it.
     Part(Part),
+    /// Answers [`FromNode::AreYouThere`]. Only a client that has sent it once unasked is asked.
+    Here,
 }
 
 /// Says that the next chunks of a write on this lane are these. A write that has parts has each of its chunks in exactly one.
@@ -156,6 +158,8 @@ pub enum FromNode {
     Pong,
     /// Ends a read that [may be referred](Begin::may_refer). With how long it would have waited here.
     Referred(TransferId, Backlog, Vec<Holder>),
+    /// Follows `Alive` while all of the session's transfers wait. A client that does not answer gets no turn until it does.
+    AreYouThere,
 }
 
 /// The reads that a drive or its node's link has yet to serve, whichever will take longer.

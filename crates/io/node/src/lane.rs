@@ -60,6 +60,7 @@ async fn receive(session: &Arc<Session>, lane: &mut LaneReceiver, number: u8) ->
             ToNode::Width(width) => session.set_width(width),
             ToNode::Holders(news) if news.is_well_formed() => session.hear_of_holders(news),
             ToNode::Holders(_) => return Err(malformed("a list of peers is malformed")),
+            ToNode::Here => session.hear_answer(),
             ToNode::End(id) => session.end(id, None),
             ToNode::Ping => {
                 lane.body(&mut Scratch::take()[..PING_PADDING.len()]).await?;

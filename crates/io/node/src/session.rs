@@ -55,6 +55,7 @@ pub(crate) struct Session {
     pub heard: Arc<AtomicBool>,
     /// How many lanes are not being read, since their last chunk waits for the drive or the link's budget.
     held_up: AtomicUsize,
+    is_silent: AtomicBool,
 }
 
 struct State {
@@ -77,6 +78,9 @@ struct State {
     /// How many transfers have started and not ended.
     running: usize,
     said_alive_last_tick: bool,
+    /// Whether its peer answers [`FromNode::AreYouThere`], and whether it owes an answer.
+    answers: bool,
+    owes_answer: bool,
 }
 
 impl State {
@@ -147,6 +151,8 @@ impl Session {
             unread_bytes: 0,
             running: 0,
             said_alive_last_tick: false,
+            answers: false,
+            owes_answer: false,
         };
         Self {
             shared,
@@ -157,6 +163,7 @@ impl Session {
             closed: CancellationToken::new(),
             heard: Arc::default(),
             held_up: AtomicUsize::new(0),
+            is_silent: AtomicBool::new(false),
         }
     }
 
@@ -458,7 +465,7 @@ impl Session {
     }
 
     /// Tells a peer with transfers that the node is alive. Gives how long the session has had none.
-    pub fn tick(&self, now: Instant) -> Duration {
+    pub fn tick(self: &Arc<Self>, now: Instant) -> Duration {
         let mut state = self.state();
         if state.transfers.is_empty() {
             // A burst may have left the table large.
@@ -471,9 +478,30 @@ impl Session {
         state.said_alive_last_tick = state.unsent.is_empty() && !may_skip;
         if state.said_alive_last_tick {
             let has_heard = self.heard.swap(false, Relaxed) || self.held_up.load(Relaxed) > 0;
+            // While chunks are being sent, the question could wait behind them for any time.
+            let asks = state.answers && state.running == 0;
+            let is_silent = asks && mem::replace(&mut state.owes_answer, true) && !has_heard;
+            state.unsent.extend(asks.then_some(FromNode::AreYouThere));
             self.say(state, FromNode::Alive { has_heard });
+            if is_silent {
+                self.set_silent(true);
+            }
         }
         Duration::ZERO
+    }
+
+    pub fn hear_answer(self: &Arc<Self>) {
+        let mut state = self.state();
+        (state.answers, state.owes_answer) = (true, false);
+        drop(state);
+        self.set_silent(false);
+    }
+
+    fn set_silent(self: &Arc<Self>, is_silent: bool) {
+        if self.is_silent.swap(is_silent, Relaxed) != is_silent {
+            // Read again under the scheduler's lock, since a tick and an answer may race.
+            self.turns.step_all(|scheduler, now| scheduler.set_silent(now, self, self.is_silent.load(Relaxed)));
+        }
     }
 
     /// When its last transfer ended. `None` if it has one, or its first may still be on its way.

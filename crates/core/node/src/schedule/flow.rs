@@ -93,6 +93,7 @@ pub(super) struct Flow {
     /// The queue that it stands in. On a full node this follows `pace` only between calls, or a call that one queue had
     /// admitted would be cut short at the back of another.
     pub queue: Pace,
+    pub is_silent: bool,
     pub waiting_bytes: u64,
     pub running_bytes: u64,
     /// How long its transfers have run for lately.
@@ -134,6 +135,7 @@ impl Flow {
             delivered: (0, Time::default()),
             admitted_call: None,
             refused_call: None,
+            is_silent: false,
             waiting_bytes: 0,
             running_bytes: 0,
             typical: None,
@@ -184,7 +186,7 @@ impl Flow {
     }
 
     pub fn first_waiting(&self) -> Option<&Transfer> {
-        self.waiting.first().map(|(_, _, id)| &self.transfers[id])
+        self.waiting.first().filter(|_| !self.is_silent).map(|(_, _, id)| &self.transfers[id])
     }
 
     /// The transfer to start, if the window has room for one.

@@ -402,6 +402,29 @@ fn frozen_peers_hold_up_their_own_tenant_only_briefly() {
     assert_eq!(link.scheduler.transfers(), 0);
 }
 
+/// B1805.
+#[test]
+fn hundreds_of_silent_peers_cost_another_of_their_tenant_no_load_and_are_served_once_they_speak() {
+    for is_told in [false, true] {
+        let (mut link, frozen) = (Link::new(1000 * MB), Vec::from_iter((1..=480).map(|peer| (1, peer))));
+        for &peer in &frozen {
+            link.peer_rates.insert(peer, 0);
+            link.load(peer, 2 * MB, 60_000);
+        }
+        link.run(200);
+        for peer in frozen.iter().filter(|peer| is_told && !link.running.contains_key(peer)) {
+            link.scheduler.set_silent(link.now, peer, true);
+        }
+        link.load((1, 0), MB, 2000);
+        link.run(200);
+        assert_eq!(link.calls[480].arrived == BLOCKS, is_told);
+        link.peer_rates.clear();
+        frozen.iter().for_each(|peer| link.scheduler.set_silent(link.now, peer, false));
+        link.run(10_000);
+        assert!(link.calls[..480].iter().all(|call| call.arrived == BLOCKS));
+    }
+}
+
 #[test]
 fn little_is_read_ahead_for_slow_peers_that_start_as_others_lose_their_turns() {
     let mut link = Link::new(1000 * MB);

@@ -167,6 +167,9 @@ impl Session {
     pub async fn run(&self, mut lane: Lane, number: u8, on_event: OnEvent<'_>) -> io::Result<Infallible> {
         lane.receiver.report_to(self.heard.clone());
         lane.sender.send(&ToNode::Join { session: self.number, lane: number }).await?;
+        if number == 0 {
+            lane.sender.send(&ToNode::Here).await?;
+        }
         tokio::select! {
             biased;
             ended = self.receive(&mut lane.receiver, number, on_event) => ended,
@@ -205,6 +208,11 @@ impl Session {
                         drop(state);
                         on_event(Event::Ended(id, reply.map_err(Failure::Refused)));
                     }
+                }
+                FromNode::AreYouThere => {
+                    let mut state = self.state();
+                    state.unsent.push(ToNode::Here);
+                    state.wake(0..=0);
                 }
                 FromNode::Alive { has_heard: true } => self.has_moved.store(true, Relaxed),
                 FromNode::Alive { has_heard: false } => self.said_alive.store(true, Relaxed),
