@@ -3,6 +3,7 @@
 Every test compares all the bytes of the pool, those that no transfer should touch included.
 """
 
+import contextlib
 import itertools
 import signal
 import threading
@@ -256,9 +257,7 @@ def test_the_lanes_touch_no_other_gpu(options, monkeypatch):
     assert contexts == {str(site.device)}
 
 
-def test_a_prefix_costs_the_masters_a_lookup_for_each_load_batch_and_a_reserve_for_each_save_batch(
-    tmp_path, monkeypatch
-):
+def test_a_prefix_costs_the_masters_one_lookup_and_a_reserve_for_each_save_batch(tmp_path, monkeypatch):
     """At a 512th of the real sizes, the prefix is 20 batches of a load."""
     use_sizes(monkeypatch, {name: size // 512 for name, size in REAL_SIZES.items()})
     modelled_cuda.install(monkeypatch)
@@ -267,7 +266,7 @@ def test_a_prefix_costs_the_masters_a_lookup_for_each_load_batch_and_a_reserve_f
             with closing(Site({"masters": cluster.masters, **PATIENT, **more}, "modelled")) as site:
                 cluster.requests.clear()
                 assert site.save() == site.load() == OBJECTS
-                assert (cluster.requests["lookup"], cluster.requests["reserve"]) == (1 + 20, 2)
+                assert (cluster.requests["lookup"], cluster.requests["reserve"]) == (1, 2)
                 # A commit waits a while for the rest of its batch, and a busy machine may take longer.
                 assert cluster.requests["commit"] < 20
 
@@ -330,7 +329,7 @@ def test_a_short_load_passes_a_long_one(site, monkeypatch):
             passed.set()
         return 0 if passed.wait(0.1) else len(buffers)
 
-    monkeypatch.setattr(site.store, "locate", lambda keys, deadline, size: keys)
+    monkeypatch.setattr(site.store, "open_load", lambda keys, deadline, size: contextlib.nullcontext(keys))
     monkeypatch.setattr(site.store, "read", slow_until_passed)
     with ThreadPoolExecutor(1) as thread:
         thread.submit(site.load, objects=LOADED * 100, keys=[b"long"] * 100 * OBJECTS)
@@ -494,5 +493,6 @@ def test_a_pool_past_32_bit_offsets(site):
 def test_a_save_in_batches_ends_once_the_memory_is_lost(monkeypatch):
     monkeypatch.setattr("kvkeep.adapter.pages._COPY_BYTES", 2 * 64)
     saved, store = [], SimpleNamespace(save=lambda chain, copies, *_: saved.extend(copies) or len(copies))
+    store.of = lambda cluster: store
     pages = Pages([torch.zeros(8, 16)], lambda: len(saved) < 4)
     assert HostMover(store).save([b"key"] * 8, pages, [[page] for page in range(8)], None, 0) == len(saved) == 4
