@@ -199,7 +199,9 @@ impl Load {
             index += part.len();
         }
         load.leads = stream.is_none();
-        load.stream = stream.map(|(stream, first)| stream.join(first, load.bytes_into_prefix(index), terms.id));
+        load.stream = stream.map(|(stream, first)| {
+            stream.join(first, load.bytes_into_prefix(0)..load.bytes_into_prefix(index), terms.id)
+        });
         load
     }
 
@@ -261,6 +263,11 @@ impl Load {
         }
     }
 
+    /// Those of the earlier reads of its stream that were under way as it began.
+    fn bytes_in_front(&self) -> u64 {
+        self.stream.as_ref().map_or(0, |member| member.bytes_in_front)
+    }
+
     /// Of the whole load, the bytes that no call has asked for yet.
     fn unasked_bytes(&self) -> u64 {
         let (end, after) = (self.bytes_into_prefix(self.len()), self.terms.recompute.map_or(0, |it| it.bytes_after));
@@ -304,9 +311,11 @@ impl Load {
 
     /// A block of a prefix has its answer.
     fn follow_head(&mut self, cx: &Context, index: usize, is_hit: bool) {
-        let (Some(recompute), Goal::Bytes) = (&mut self.terms.recompute, self.goal) else { return };
         if !is_hit {
             self.wanted_bytes = self.wanted_bytes.min(self.bytes_ahead[index]);
+        }
+        let (Some(recompute), Goal::Bytes) = (&mut self.terms.recompute, self.goal) else { return };
+        if !is_hit {
             recompute.bytes_after = 0;
         }
         let arrived = self.slots.from(self.head).iter().take_while(|slot| slot.is_hit());
@@ -321,7 +330,7 @@ impl Load {
     fn is_hopeless(&self, cx: &Context) -> bool {
         let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
         let end = recompute.end(began, self.wanted_bytes);
-        let seconds = cx.transfers.seconds_to_finish(id, end, self.unasked_bytes());
+        let seconds = cx.transfers.seconds_to_finish(cx.now, id, end, self.unasked_bytes());
         // The link's pace says nothing of the local cache's.
         let is_raced = self.slots.from(self.head).first().is_some_and(|next| next.local == LocalTry::Raced);
         !is_raced && seconds.is_some_and(|seconds| !can_catch_up(seconds, end - cx.now))
@@ -329,9 +338,9 @@ impl Load {
 
     fn should_catch_up(&self, cx: &Context) -> bool {
         let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
-        let (head, wanted) = (self.bytes_ahead[self.head], self.wanted_bytes);
-        let seconds = cx.transfers.seconds_to_finish(id, recompute.end(began, wanted), self.unasked_bytes());
-        seconds.is_some_and(|seconds| recompute.may_lag(began, cx.now, head, wanted, seconds))
+        let wanted = self.wanted_bytes;
+        let seconds = cx.transfers.seconds_to_finish(cx.now, id, recompute.end(began, wanted), self.unasked_bytes());
+        seconds.is_some_and(|seconds| recompute.may_lag(began, cx.now, wanted, seconds))
     }
 
     /// When all that it wants is due. A lookup that has no buffers goes by the size that its caller expects, or else by the
@@ -602,6 +611,8 @@ impl Task for Load {
             self.watch_at = Some(cx.now + TRANSFER_TICK);
             self.move_overdue_reads(cx);
         }
+        self.terms.load_bytes =
+            (self.goal == Goal::Bytes).then(|| self.bytes_in_front().saturating_add(self.wanted_bytes));
         let mut to_try_locally = Vec::new();
         while self.unasked_from == self.len()
             && self.reading.len() < MAX_BATCH

@@ -193,7 +193,14 @@ impl Machine {
         let is_reading = matches!(call, Call::Get { .. } | Call::Read { .. } | Call::ReadPrefix { .. });
         let recompute = recompute.filter(|_| is_locating || is_reading);
         let timeout = if matches!(call, Call::Choose { .. }) { timeout.min(LONGEST_CHOICE) } else { timeout };
-        let terms = Terms { id, began: now, deadline: now + timeout, recompute, salt: u64::from_le_bytes(salt) };
+        let terms = Terms {
+            id,
+            began: now,
+            deadline: now + timeout,
+            recompute,
+            load_bytes: None,
+            salt: u64::from_le_bytes(salt),
+        };
         let locations = match &call {
             Call::ReadPrefix { locations, .. } => &locations[..],
             Call::Read { location, .. } => std::slice::from_ref(location),

@@ -1,10 +1,11 @@
 //! What a load is worth to a caller that could compute the same bytes itself.
 //!
 //! So many bytes are **due** when the caller would have had them anyway, plus a fixed allowance. A load ends when all that
-//! it has found is due. A prefix ends sooner if waiting for its next block would make a long head late.
+//! it has found is due. A prefix ends sooner if waiting for its next block would make its head late.
 //!
 //! A load that falls behind usually catches up. In an overload it does not, and all that it has moved is then late too. So a
-//! load risks its head only if the client, at its present pace, would be done in time with all that is due before the load's end.
+//! load risks its head only if the client, at its present pace, would be done in time with all that is due before the load's end,
+//! and so would each of the load's sources with its part.
 //! One whose head was never on time goes on only while the same holds. Nodes serve the earliest due first, so it would make others late.
 
 use std::{num::NonZeroU64, time::Duration};
@@ -17,8 +18,6 @@ pub(crate) const ON_TIME: Duration = Duration::from_millis(100);
 const MOST_LAG: Duration = ON_TIME.saturating_mul(4);
 /// A head must be with its caller when it is due, and timers and threads wake late.
 const TIME_TO_RETURN: Duration = Duration::from_millis(25);
-/// Catching up takes this many times as long as it seems, since new loads arrive meanwhile.
-const CAUTION: f64 = 1.25;
 
 /// How fast a load's caller could recompute, and the call's place in a load that is read in parts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,14 +62,35 @@ impl Recompute {
         (now <= at && self.bytes_before + head > 0).then_some(at)
     }
 
-    /// Whether to let a head become late, for the sake of a longer rest that should take so many seconds.
-    pub(crate) fn may_lag(&self, began: Time, now: Time, head: u64, wanted: u64, seconds: f64) -> bool {
-        let rest = (wanted - head).saturating_add(self.bytes_after);
-        let time_left = self.end(began, wanted) - (now + ON_TIME);
-        self.bytes_before + head < rest && can_catch_up(seconds, time_left)
+    /// Whether to let a head become late, for the sake of a rest that should take so many seconds.
+    pub(crate) fn may_lag(&self, began: Time, now: Time, wanted: u64, seconds: f64) -> bool {
+        can_catch_up(seconds, self.end(began, wanted) - (now + ON_TIME))
+    }
+}
+
+/// What a load has yet to get from one node or peer.
+#[derive(Default)]
+pub(crate) struct Left {
+    bytes: u64,
+    running_bytes: u64,
+    longest_run: Duration,
+}
+
+impl Left {
+    /// A read, and how long it has run if it has begun.
+    pub fn add(&mut self, bytes: u64, has_run: Option<Duration>) {
+        self.bytes += bytes;
+        self.running_bytes += has_run.map_or(0, |_| bytes);
+        self.longest_run = self.longest_run.max(has_run.unwrap_or_default());
+    }
+
+    /// How long it should take, if the reads under way ended now and the rest went at their pace. That needs no earlier read from
+    /// the source, which may have only just become slow.
+    pub fn seconds(&self) -> f64 {
+        self.longest_run.as_secs_f64() * self.bytes as f64 / self.running_bytes.max(1) as f64
     }
 }
 
 pub(crate) fn can_catch_up(seconds: f64, time_left: Duration) -> bool {
-    seconds * CAUTION < time_left.as_secs_f64()
+    seconds < time_left.as_secs_f64()
 }

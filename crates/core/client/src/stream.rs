@@ -7,7 +7,8 @@
 //! The reads are one prefix. A gap in one ends all that lie behind it, and only the first under way decides when the head is due.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
+    ops::Range,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
@@ -31,8 +32,8 @@ struct State {
     /// Its client's [count of removals](crate::context::Process::removals) as the lookup began, while that lookup may be used.
     removals: Option<u64>,
     last_active: Time,
-    /// The calls under way, by their first blocks.
-    calls: BTreeSet<(usize, CallId)>,
+    /// The calls under way, by their first blocks, with their bytes.
+    calls: BTreeMap<(usize, CallId), u64>,
     /// The first block that will not be loaded, and the bytes before it.
     gap: Option<(usize, u64)>,
     /// The bytes up to the end of the last read so far.
@@ -44,6 +45,8 @@ pub(crate) struct Member {
     stream: Stream,
     first: usize,
     call: CallId,
+    /// Of the calls for earlier blocks that were under way as it began.
+    pub bytes_in_front: u64,
 }
 
 impl Stream {
@@ -54,7 +57,7 @@ impl Stream {
     /// Its lookup begins.
     pub(crate) fn open(self, now: Time, removals: u64, call: CallId) -> Member {
         *self.state() = State { removals: Some(removals), last_active: now, ..State::default() };
-        self.join(0, 0, call)
+        self.join(0, 0..0, call)
     }
 
     /// Whether a read that begins now may go by the first lookup.
@@ -65,13 +68,14 @@ impl Stream {
         state.removals.is_some()
     }
 
-    /// A read begins at this block, and ends so many bytes into the prefix.
-    pub(crate) fn join(self, first: usize, end_bytes: u64, call: CallId) -> Member {
+    /// A read begins at this block, and is for these bytes of the prefix.
+    pub(crate) fn join(self, first: usize, bytes: Range<u64>, call: CallId) -> Member {
         let mut state = self.state();
-        state.calls.insert((first, call));
-        state.asked_bytes = state.asked_bytes.max(end_bytes);
+        let bytes_in_front = state.calls.range(..(first, call)).map(|(_, bytes)| bytes).sum();
+        state.calls.insert((first, call), bytes.end - bytes.start);
+        state.asked_bytes = state.asked_bytes.max(bytes.end);
         drop(state);
-        Member { stream: self, first, call }
+        Member { stream: self, first, call, bytes_in_front }
     }
 
     /// Nothing is loaded from this block on, which has so many bytes before it. Gives the calls that must hear of that.
@@ -81,7 +85,7 @@ impl Stream {
             return Vec::new();
         }
         state.gap = Some((block, bytes));
-        state.calls.iter().map(|&(_, call)| call).collect()
+        state.calls.keys().map(|&(_, call)| call).collect()
     }
 }
 
@@ -106,7 +110,7 @@ impl Member {
 
     /// Whether no earlier block is being read.
     pub fn leads(&self) -> bool {
-        self.stream.state().calls.first().is_some_and(|&(first, _)| first == self.first)
+        self.stream.state().calls.keys().next().is_some_and(|&(first, _)| first == self.first)
     }
 
     /// Gives the call that leads from now on.
@@ -114,6 +118,6 @@ impl Member {
         let mut state = self.stream.state();
         state.calls.remove(&(self.first, self.call));
         state.last_active = now;
-        state.calls.first().map(|&(_, call)| call)
+        state.calls.keys().next().map(|&(_, call)| call)
     }
 }

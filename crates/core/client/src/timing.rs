@@ -6,6 +6,9 @@ use kvkeep_protocol::{Time, time_for};
 
 use crate::{CallId, Recompute, recompute::ON_TIME};
 
+/// A load of up to this size is never paced. It takes a tenth of a second on a link of 1 Gbit/s.
+const SHORT_LOAD_BYTES: u64 = 16 << 20;
+
 /// A call's name and limits in time.
 #[derive(Clone, Copy)]
 pub(crate) struct Terms {
@@ -13,6 +16,8 @@ pub(crate) struct Terms {
     pub began: Time,
     pub deadline: Time,
     pub recompute: Option<Recompute>,
+    /// What a load wants in all, once it has begun to read.
+    pub load_bytes: Option<u64>,
     /// Random, for choices that should differ between calls.
     pub salt: u64,
 }
@@ -28,6 +33,15 @@ impl Terms {
             Some(recompute) => recompute.due(self.began, bytes),
             None => self.began + ON_TIME + time_for(bytes),
         }
+    }
+
+    /// What to tell a node of the bytes before a read, for a load with no recompute rate. Nodes serve the earliest due first, and
+    /// allow a nanosecond for each byte. On a slower link a long load's whole tail would soon be overdue, and no short load could
+    /// pass it. So the longer a load, the later its bytes are due, until its last is due at its deadline.
+    pub fn paced(&self, bytes_ahead: u64) -> u64 {
+        let all = self.load_bytes.unwrap_or_default().max(1) as f64;
+        let nanos_per_byte = (all / SHORT_LOAD_BYTES as f64).max(1.0).min(self.timeout().as_nanos() as f64 / all);
+        (bytes_ahead as f64 * nanos_per_byte) as u64
     }
 
     pub fn millis_left(&self, now: Time) -> u32 {

@@ -16,6 +16,7 @@ use crate::{
     CallId, Effect, Failure, Job, Sign,
     intake::{Intake, Place, Waiting},
     nodes::{Action, Nodes},
+    recompute::Left,
     timing::{Terms, millis},
     turns::Turns,
 };
@@ -113,7 +114,7 @@ impl Transfers {
     }
 
     pub fn begin(&mut self, now: Time, terms: &Terms, job: Job, out: &mut Vec<Effect>) -> TransferId {
-        let (id, call, priority) = (job.begin.id, job.call, job.begin.request.priority());
+        let (id, priority) = (job.begin.id, job.begin.request.priority());
         let mut transfer = Transfer { job, running: None, keeps_turn: false, in_intake: None };
         if transfer.needs_turn()
             && terms.recompute.is_some()
@@ -125,7 +126,7 @@ impl Transfers {
             return id;
         }
         let turns = &mut self.directions[transfer.direction()];
-        let waits_for = transfer.job.node.clone().filter(|_| transfer.needs_turn() && !turns.is_open_to(call));
+        let waits_for = transfer.job.node.clone().filter(|_| transfer.needs_turn() && !turns.is_open_to(terms));
         self.all.insert(id, transfer);
         match waits_for {
             Some(node) => turns.wait(terms, priority, id, &node),
@@ -148,7 +149,7 @@ impl Transfers {
         transfer.running = Some(running);
         transfer.keeps_turn = transfer.needs_turn() && transfer.in_intake.is_none();
         if let (true, Some(node)) = (transfer.keeps_turn, &transfer.job.node) {
-            self.directions[transfer.direction()].keep(terms.id, node);
+            self.directions[transfer.direction()].keep(terms, node);
         }
         let begin = &mut transfer.job.begin;
         begin.time_left_ms = terms.millis_left(now);
@@ -236,9 +237,18 @@ impl Transfers {
     }
 
     /// How many seconds a load needs that ends then, and has so many bytes in later calls. `None` if it waits for a quiet node.
-    pub fn seconds_to_finish(&self, call: CallId, end: Time, bytes_after: u64) -> Option<f64> {
-        let mut sources = self.all.values().filter(|it| it.job.call == call).flat_map(|it| &it.job.node);
-        sources.all(|node| !self.nodes.is_quiet(node)).then(|| self.intake.seconds_for(end, bytes_after))
+    pub fn seconds_to_finish(&self, now: Time, call: CallId, end: Time, bytes_after: u64) -> Option<f64> {
+        let mut by_source = BTreeMap::<&Address, Left>::new();
+        for transfer in self.all.values().filter(|it| it.job.call == call) {
+            let Some(source) = &transfer.job.node else { continue };
+            by_source
+                .entry(source)
+                .or_default()
+                .add(transfer.bytes(), transfer.running.as_ref().map(|it| now - it.since));
+        }
+        let at_its_pace = self.intake.seconds_for(end, bytes_after);
+        let is_heard = by_source.keys().all(|node| !self.nodes.is_quiet(node));
+        is_heard.then(|| by_source.values().map(Left::seconds).fold(at_its_pace, f64::max))
     }
 
     /// Notes the backlog of a transfer's node. Gives the transfer's call and buffer, unless it has ended.

@@ -7,6 +7,8 @@
 //! one node count up to that node's **share**, against a call that has something to move elsewhere.
 //!
 //! Several slow nodes could still hold them all. So a few **spare** turns go only to calls whose nodes have none of this client's.
+//!
+//! A **short** load does not wait for long ones, whose link it hardly takes. Together such loads may have a small part of a long one's bytes.
 
 use std::{
     cmp::Reverse,
@@ -19,6 +21,8 @@ use crate::{CallId, timing::Terms};
 
 /// One node's share is one part in this many of the turns. There are as many spare ones.
 const NODE_PART: usize = 4;
+/// Short loads may have one part in this many of the bytes of the mean load that has a turn.
+const SHORT_PART: u64 = 8;
 /// How many waiting calls are searched for one that may have a spare turn.
 const MOST_SEARCHED: usize = 64;
 
@@ -35,6 +39,9 @@ pub(crate) struct Turns {
     busy: Counts,
     /// Those of them whose turn is a spare one.
     on_spare: BTreeSet<CallId>,
+    /// The bytes of those that are loads. A short one that has passed the line is listed apart, and takes no turn from it.
+    loads: BTreeMap<CallId, u64>,
+    short_loads: BTreeMap<CallId, u64>,
     waiting: BTreeMap<CallId, Waiting>,
     /// The waiting calls that have something for each node.
     queues: BTreeMap<Address, BTreeSet<Place>>,
@@ -70,13 +77,23 @@ impl Counts {
 
 impl Turns {
     pub fn new(most: usize) -> Self {
-        let (moving, left_with, busy, on_spare, waiting, queues) = Default::default();
-        Self { most, moving, left_with, busy, on_spare, waiting, queues }
+        let (moving, left_with, busy, on_spare, loads, short_loads, waiting, queues) = Default::default();
+        Self { most, moving, left_with, busy, on_spare, loads, short_loads, waiting, queues }
     }
 
-    /// Whether a transfer of this call may start without passing a call that waits.
-    pub fn is_open_to(&self, call: CallId) -> bool {
-        self.moving.contains_key(&call) || self.moving.len() < self.most && self.waiting.is_empty()
+    /// Whether a transfer of this call may start now. Only a short load passes a call that waits.
+    pub fn is_open_to(&mut self, terms: &Terms) -> bool {
+        let has_room = self.moving.len() - self.short_loads.len() < self.most && self.waiting.is_empty();
+        self.moving.contains_key(&terms.id) || has_room || self.lets_pass(terms)
+    }
+
+    fn lets_pass(&mut self, terms: &Terms) -> bool {
+        let Some(bytes) = terms.load_bytes.filter(|_| !self.waiting.contains_key(&terms.id)) else { return false };
+        let sum = |loads: &BTreeMap<CallId, u64>| loads.values().copied().fold(0, u64::saturating_add);
+        let mean = sum(&self.loads) / self.loads.len().max(1) as u64;
+        let is_short = sum(&self.short_loads).saturating_add(bytes) <= mean / SHORT_PART;
+        self.short_loads.extend(is_short.then_some((terms.id, bytes)));
+        is_short
     }
 
     pub fn wait(&mut self, terms: &Terms, priority: u8, id: TransferId, node: &Address) {
@@ -109,7 +126,7 @@ impl Turns {
     }
 
     fn next_in_turn(&self) -> Option<CallId> {
-        let (share, taken) = (self.share(), self.moving.len() - self.on_spare.len());
+        let (share, taken) = (self.share(), self.moving.len() - self.on_spare.len() - self.short_loads.len());
         let past_shares: usize = self.left_with.0.values().map(|calls| calls.saturating_sub(share)).sum();
         if taken >= self.most + past_shares {
             return None;
@@ -143,9 +160,12 @@ impl Turns {
     }
 
     /// A transfer has started, and keeps its call's turn.
-    pub fn keep(&mut self, call: CallId, node: &Address) {
+    pub fn keep(&mut self, terms: &Terms, node: &Address) {
+        if let Some(bytes) = terms.load_bytes.filter(|_| !self.short_loads.contains_key(&terms.id)) {
+            self.loads.insert(terms.id, bytes);
+        }
         self.busy.add(node);
-        self.change(call, |nodes| nodes.add(node));
+        self.change(terms.id, |nodes| nodes.add(node));
     }
 
     pub fn leave(&mut self, call: CallId, node: &Address) {
@@ -160,6 +180,8 @@ impl Turns {
         nodes.only_node().into_iter().for_each(|node| self.left_with.add(node));
         if nodes.0.is_empty() {
             self.moving.remove(&call);
+            self.loads.remove(&call);
+            self.short_loads.remove(&call);
         }
     }
 }

@@ -41,6 +41,8 @@ fn in_ranges(seed: u64) -> Plan {
         keys: 8,
         call_gap: Duration::from_millis(150),
         roomy: false,
+        nodes: 3,
+        stalls: 0.03,
         peers: !seed.is_multiple_of(3),
         recomputes: seed.is_multiple_of(2),
         encrypts: seed % 4 == 1,

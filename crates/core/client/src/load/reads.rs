@@ -42,7 +42,11 @@ impl Load {
     fn place(&self, (index, piece): At) -> (usize, u64) {
         let slot = &self.slots[index];
         let offset = slot.bytes_of(&slot.pieces[piece]).start;
-        (index, self.bytes_ahead[index].saturating_add(offset).min(self.wanted_bytes))
+        let ahead = self.bytes_ahead[index].saturating_add(offset).min(self.wanted_bytes);
+        match self.terms.recompute {
+            Some(_) => (index, ahead),
+            None => (index, self.terms.paced(ahead.saturating_add(self.bytes_in_front()))),
+        }
     }
 
     fn request_to(&self, index: usize, copy: &CopyAt) -> DataRequest {

@@ -162,6 +162,7 @@ fn a_read_stays_in_a_short_queue_and_never_moves_for_ever() {
 #[test]
 fn a_fast_node_earns_more_lanes_and_a_slow_link_keeps_one() {
     let mut stage = Stage::new();
+    stage.machine.read_in_ranges_of(200);
     let mut width_after = |milliseconds| {
         for _ in 0..20 {
             stage.sent.clear();
@@ -194,6 +195,22 @@ fn calls_take_turns_and_one_that_has_waited_too_long_is_refused() {
     let fresh = load(&mut stage, &[1]);
     stage.end(0, Ok(()));
     assert_eq!((stage.statuses(calls[17]), stage.running[15].call), (vec![Unavailable], fresh));
+}
+
+#[test]
+fn short_loads_pass_long_ones_that_have_every_turn_and_are_due_before_their_tails() {
+    let mut stage = Stage::new();
+    let mut long = || {
+        let call = stage.get(&[MIB; 128], true);
+        stage.answer(Reply::Found((0..128).map(|block| hit(block, MIB, &[1])).collect()));
+        call
+    };
+    let waiting = (0..17).map(|_| long()).last().unwrap();
+    assert_eq!(stage.running[127].begin.bytes_ahead, 8 * 127 * MIB, "at a gigabit, the tail is not yet due");
+    let short = [(); 17].map(|()| load(&mut stage, &[1]));
+    assert_eq!(Vec::from_iter(stage.running[16 * 128..].iter().map(|job| job.call)), short[..16]);
+    (0..128).for_each(|_| _ = stage.end(0, Ok(())));
+    assert_eq!(stage.running.last().unwrap().call, waiting, "the short ones have taken no turn from it");
 }
 
 #[test]
