@@ -24,10 +24,6 @@ impl Sessions {
         Self { open: HashMap::new(), lanes: 0, descriptors, lanes_per_node, to_dial: Vec::new() }
     }
 
-    pub fn get(&self, node: &Address) -> Option<&Arc<Session>> {
-        self.open.get(node).map(|(session, _)| session)
-    }
-
     /// Opens a session if there is none. Past half of the descriptors, an idle one makes room.
     pub fn to(&mut self, node: &Address) -> Arc<Session> {
         if let Some((session, _)) = self.open.get(node) {
