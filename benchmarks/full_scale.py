@@ -57,7 +57,7 @@ TRAFFIC = {
 }
 # What is killed or frozen for the middle third of a step. A wave kills the primary and half of the nodes, which start
 # again at once. A spread wave takes those nodes one after another, over that third.
-# "rack" is the last one, which has no master unless racks are few.
+# The primary is the first group's. "rack" is the last one, which has no master unless racks are few.
 STEPS = ["quiet", "wave", "spread-wave"]
 STEPS += [f"{how}{what}" for how in ["kill", "freeze"] for what in ["", "-rack", "-primarys-rack"]]
 WARM_UP_S = 5
@@ -71,6 +71,7 @@ class Server:
     address: str
     flags: str
     rack: int
+    group: int
     is_in_wave: bool = False
     # From 0 to 1.
     turn: float = 0
@@ -87,7 +88,9 @@ class Machine:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.addresses = [f"{host}:{options.port + number}" for number, host in enumerate(options.master_hosts)]
-        self.env = os.environ | {"KVKEEP_MASTERS": ",".join(self.addresses), "KVKEEP_CREDENTIALS": options.credentials}
+        size = len(self.addresses) // options.groups
+        self.lists = [",".join(self.addresses[group * size :][:size]) for group in range(options.groups)]
+        self.env = os.environ | {"KVKEEP_CREDENTIALS": options.credentials}
         self.masters = [self.master(number) for number in self.own(len(self.addresses), options.master_hosts)]
         self.nodes = [self.node(number) for number in self.own(options.nodes, options.node_hosts)]
         self.all_workers = -(-options.clients // options.clients_per_worker)
@@ -99,14 +102,16 @@ class Machine:
     def master(self, number: int) -> Server:
         folder = self.options.dir / f"master-{number}"
         flags = f"master --dir {folder}/state --max-records 500000000"
-        return Server(folder, self.addresses[number], flags, number % self.options.racks)
+        group = number * self.options.groups // len(self.addresses)
+        return Server(folder, self.addresses[number], flags, number % self.options.racks, group)
 
     def node(self, number: int) -> Server:
         options, folder = self.options, self.options.dir / f"node-{number}"
         flags = f"node --disk {folder}/disk --disk-size {options.disk_size} --host host-{number}"
         place, rack = divmod(number, options.racks)
-        address = f"{options.host}:{options.port + 10 + number}"
-        return Server(folder, address, flags, rack, (place + rack) % 2 == 0, number / options.nodes)
+        address = f"{options.host}:{options.port + 200 + number}"
+        group = number * options.groups // options.nodes
+        return Server(folder, address, flags, rack, group, (place + rack) % 2 == 0, number / options.nodes)
 
     def kvkeep(self, words: str, log: str, **how: Any) -> subprocess.Popen[bytes]:
         with (self.options.out / f"{log}.log").open("a") as errors:
@@ -116,28 +121,28 @@ class Machine:
         server.folder.mkdir(parents=True, exist_ok=True)
         listen = f"{self.options.listen or self.options.host}:{server.address.rpartition(':')[2]}"
         words = f"{server.flags} --listen {listen} --advertise {server.address} --rack rack-{server.rack}"
+        words += f" --masters {self.lists[server.group]}"
         process = self.kvkeep(words, server.folder.name, stdout=subprocess.DEVNULL, start_new_session=True)
         (server.folder / "pid").write_text(str(process.pid))
 
-    def status(self) -> Any:
-        return json.loads(self.kvkeep("status --json", "status", stdout=subprocess.PIPE).communicate()[0] or "{}")
-
-    def learn_id(self) -> None:
-        """Workers need the cluster's id, which the first step leaves on each machine."""
-        cluster = (self.options.dir / "cluster-id").read_text()
-        self.env["KVKEEP_MASTERS"] = f"{cluster}@{','.join(self.addresses)}"
+    def status(self, group: int = 0) -> Any:
+        command = self.kvkeep(f"status --json --masters {self.lists[group]}", "status", stdout=subprocess.PIPE)
+        return json.loads(command.communicate()[0] or "{}")
 
     def start(self) -> None:
+        options, deadline, lines = self.options, time.time() + 120, []
         for server in self.masters + self.nodes:
             self.launch(server)
-        self.kvkeep("init --timeout 2m", "init", stdout=subprocess.DEVNULL).wait()
-        deadline = time.time() + 120
-        while sum(disk["state"] == "open" for disk in self.status().get("namespaces", [])) < self.options.nodes:
-            if time.time() > deadline:
-                sys.exit(f"not every disk has opened: see the logs in {self.options.out}")
-            time.sleep(0.5)
-        self.options.dir.mkdir(parents=True, exist_ok=True)
-        (self.options.dir / "cluster-id").write_text(self.status()["cluster"])
+        for group, masters in enumerate(self.lists):
+            self.kvkeep(f"init --timeout 2m --masters {masters}", "init", stdout=subprocess.DEVNULL).wait()
+            nodes = sum(self.node(number).group == group for number in range(options.nodes))
+            while sum(disk["state"] == "open" for disk in self.status(group).get("namespaces", [])) < nodes:
+                if time.time() > deadline:
+                    sys.exit(f"not every disk has opened: see the logs in {options.out}")
+                time.sleep(0.5)
+            lines.append(f"{self.status(group)['cluster']}@{masters}\n")
+        options.dir.mkdir(parents=True, exist_ok=True)
+        (options.dir / "cluster").write_text("".join(lines))
 
     def stop(self) -> None:
         for server in self.masters + self.nodes:
@@ -145,11 +150,11 @@ class Machine:
 
     def begin_workers(self, traffic: str, name: str, flags: str) -> list[subprocess.Popen[bytes]]:
         options, workers = self.options, []
-        self.learn_id()
         options.dir.mkdir(parents=True, exist_ok=True)
         for number in self.own(self.all_workers, options.client_hosts):
             worker = number * len(TRAFFIC) + list(TRAFFIC).index(traffic)
             words = f"bench fleet load --json --worker {worker} --ledger {options.dir}/{traffic}.{number}.ledger"
+            words += f" --masters {options.dir.absolute()}/cluster"
             words += f" --rack rack-{number % options.racks} {TRAFFIC[traffic].flags} {flags}"
             with (options.out / f"{traffic}-{name}.{number}.json").open("w") as figures:
                 workers.append(self.kvkeep(words, f"worker-{number}", stdout=figures))
@@ -197,7 +202,7 @@ class Machine:
         if step.endswith("rack") and servers:
             rack = self.addresses.index(self.status()["primary"]) if "primary" in step else -1
             return [server for server in servers if server.rack == rack % self.options.racks]
-        primary = self.status()["primary"] if self.masters and step != "quiet" else None
+        primary = self.status()["primary"] if any(it.group == 0 for it in self.masters) and step != "quiet" else None
         return [master for master in self.masters if master.address == primary]
 
     def phases_of(self, node: Server, killed: float) -> dict[str, float]:
@@ -299,10 +304,18 @@ def parse() -> argparse.Namespace:
     add("command", choices=["rehearse", "start", "fill", "run", "verify", "stop", "report"])
     add("--host", default="127.0.0.1", help="this machine, as the lists name it")
     add("--listen", help="the address that servers listen on, if it is not --host")
-    add("--master-hosts", type=listed, default="127.0.0.1,127.0.0.1,127.0.0.1")
+    add("--master-hosts", type=listed, help="one for each master, group by group. By default, three a group on --host")
     add("--node-hosts", type=listed, default="127.0.0.1", help="with as many as racks, each is one rack")
     add("--client-hosts", type=listed, default="127.0.0.1")
-    numbers = {"nodes": 400, "racks": 20, "clients": 6000, "clients-per-worker": 30, "port": 7100, "step-seconds": 15}
+    numbers = {
+        "groups": 1,
+        "nodes": 400,
+        "racks": 20,
+        "clients": 6000,
+        "clients-per-worker": 30,
+        "port": 7100,
+        "step-seconds": 15,
+    }
     for name, default in numbers.items():
         add(f"--{name}", type=int, default=default)
     add("--records", type=int, default=1_000_000, help="how many `fill` saves")
@@ -317,6 +330,7 @@ def parse() -> argparse.Namespace:
     add("--credentials")
     add("--kvkeep", default="target/release/kvkeep")
     options = parser.parse_args()
+    options.master_hosts = options.master_hosts or [options.host] * 3 * options.groups
     needed = {"rehearse": [], "run": ["out", "credentials", "start_at"]}.get(options.command, ["out", "credentials"])
     if missing := [name for name in needed if not getattr(options, name)]:
         parser.error(f"{options.command} needs --{missing[0].replace('_', '-')}")
