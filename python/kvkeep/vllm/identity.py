@@ -6,6 +6,7 @@ import copy
 import importlib
 import platform
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Any
 
 import torch
@@ -17,10 +18,12 @@ from vllm.v1.executor.abstract import Executor
 from ..adapter.causal import scales_with_length, why_not_causal
 from ..adapter.facts import BuiltModelFacts, Facts
 from ..adapter.harmless import Harmless, parse_harmless
+from ..adapter.heads import Split
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.settings import Settings
 from .cpu_lora import leaks_adapters
+from .defaults import spell_cache_type_as_auto, with_plain_loader
 from .engine import context_shards, has_draft, layer_specs, may_hide_nans, tp_replicas
 from .harmless import HARMLESS
 
@@ -28,6 +31,11 @@ from .harmless import HARMLESS
 _VARIABLES = ("VLLM_", "ZAYA_", "INKLING_", "MONO_")
 #: A worker writes these as it builds the model, and reports them. Only a scheduler in its process would see them.
 _HARMLESS_TO_SCHEDULER = Harmless(*HARMLESS.patterns, "PreTrainedConfig._*_implementation_internal")
+#: The number of ranks, and how they add up their results, which vLLM chooses by that number.
+_FOLLOW_FROM_TP = (
+    *("parallel_config.tensor_parallel_size", "parallel_config.world_size", ".draft_tensor_parallel_size"),
+    *(f"pass_config.{name}" for name in ("fuse_allreduce_rms", "enable_sp", "sp_min_token_num", "fuse_gemm_comms")),
+)
 
 
 def require_supported(config: Any, cache: Any, settings: Settings) -> None:
@@ -117,11 +125,13 @@ def _option(config: Any, name: str) -> object:
     return options.get(name, options.get(f"kvkeep.{name}"))
 
 
-def model_keyspace(config: Any, weights: object, model_id: str | None = None) -> Keyspace:
-    """What all the workers have in common."""
+def model_keyspace(config: Any, weights: object, model_id: str | None = None, any_tp: bool = False) -> Keyspace:
+    """What all the workers have in common. With `any_tp`, only their shards may tell of the tensor parallelism."""
     facts = Facts(_HARMLESS_TO_SCHEDULER.adding(declared_harmless(config)), engine=["vllm"], named=bool(model_id))
     fields = vars(config) if has_draft(config) else vars(config) | {"speculative_config": None}
-    facts.add_fields("config", type(config), fields)
+    engine = find_caller("EngineCore")
+    load_config = with_plain_loader(config, engine and engine.model_executor)
+    facts.add_fields("config", type(config), fields | {"load_config": load_config})
     facts.add("lookahead", config.num_prefill_lookahead_tokens)
     facts.values["weights"] = repr(weights)
     # With media allowed, a model is given every prompt as embeddings, and some compute other state from those.
@@ -130,11 +140,13 @@ def model_keyspace(config: Any, weights: object, model_id: str | None = None) ->
         facts.check_origin(config.scheduler_config.get_scheduler_cls())
     if isinstance(executor := config.parallel_config.distributed_executor_backend, type) or "." in str(executor):
         facts.check_origin(Executor.get_class(config))
-    if engine := find_caller("EngineCore"):
+    if engine:
         # Each connector is given the KV cache, and is called within each layer.
         for module in _connector_modules(vars(engine.vllm_config.kv_transfer_config)):
             facts.check_origin(importlib.import_module(module))
     _add_process(facts, config)
+    if any_tp:
+        facts.values = {path: text for path, text in facts.values.items() if not path.endswith(_FOLLOW_FROM_TP)}
     keyspace = Keyspace().narrow(engine=("vllm", vllm.__version__), settings=facts.digest_or_secret("server"))
     if config.model_config.enable_prompt_embeds or getattr(
         config.model_config.multimodal_config, "enable_mm_embeds", 0
@@ -166,7 +178,8 @@ def describe_models(
 
 def _add_process(facts: Facts, config: Any) -> None:
     facts.add_environment(_VARIABLES, declared=vllm.envs.environment_variables)
-    facts.add_plugins("vllm.general_plugins", "vllm.platform_plugins")
+    facts.add_plugins("vllm.general_plugins", "vllm.platform_plugins", allowed=vllm.envs.VLLM_PLUGINS)
+    spell_cache_type_as_auto(facts, config)
     models = [config.model_config, *([config.speculative_config.draft_model_config] if has_draft(config) else [])]
     facts.add("longest sequence", [model.max_model_len for model in models if scales_with_length(model.hf_config)])
 
@@ -177,8 +190,13 @@ def hashes_parts_of_blocks(config: Any, cache: Any) -> bool:
     return len(sizes | {config.cache_config.prefix_match_unit or min(sizes)}) > 1
 
 
-def shard_keyspaces(config: Any, cache: Any, tensors: dict[str, torch.Tensor], rank: int) -> list[Keyspace]:
-    """Which part of each KV cache group this worker holds, and in what order its kernels keep the bytes."""
+def shard_keyspaces(
+    config: Any, cache: Any, tensors: dict[str, torch.Tensor], rank: int, splits: list[Split] | None = None
+) -> list[Keyspace]:
+    """Which share of each KV cache group this worker holds, and in what order its kernels keep the bytes.
+
+    With `splits` it describes any one part of this pipeline stage, and is the same at any tensor parallelism.
+    """
     layers = config.compilation_config.static_forward_context
     device = next(iter(tensors.values())).device
     parallel = config.parallel_config
@@ -186,13 +204,19 @@ def shard_keyspaces(config: Any, cache: Any, tensors: dict[str, torch.Tensor], r
     # Whether its class needs a `model_id` is for `model_keyspace` to say.
     built = Facts(HARMLESS.adding(declared_harmless(config)), engine=["vllm"], named=True)
     built.add("config.model_config.hf_config", config.model_config.hf_config)
+    groups = [layer_specs(group) for group in cache.kv_cache_groups]
+    shapes = {name: tuple(tensor.shape[1:]) for name, tensor in tensors.items()}
+    for specs, split in zip(groups, splits or (), strict=False):
+        for name, spec in specs.items():
+            specs[name] = replace(spec, num_kv_heads=spec.num_kv_heads // len(split.parts))
+            shapes[name] = (shapes[name][0] // len(split.parts), *shapes[name][1:])
     whole = Keyspace().narrow(
-        parts=(parallel.tensor_parallel_size, parallel.pipeline_parallel_size),
+        parts=("by head" if splits else parallel.tensor_parallel_size, parallel.pipeline_parallel_size),
         model=built.digest_or_secret("built-config"),
-        groups=[layer_specs(group) for group in cache.kv_cache_groups],
+        groups=groups,
         layout=cache.kv_cache_layout,
         layers=[
-            (name, tensor.dtype, tensor.shape[1:], layers[name].get_attn_backend().get_name())
+            (name, tensor.dtype, shapes[name], layers[name].get_attn_backend().get_name())
             for name, tensor in tensors.items()
         ],
         processor=(
@@ -208,4 +232,6 @@ def shard_keyspaces(config: Any, cache: Any, tensors: dict[str, torch.Tensor], r
         whole = whole.narrow(revision=2)
     if cache.has_mamba_layers and device.type == "cpu":
         whole = whole.narrow(revision=4)
+    if splits:
+        return [whole.narrow(stage=rank // parallel.tensor_parallel_size, parts=split.count) for split in splits]
     return [whole.narrow(part=rank // tp_replicas(config, group)) for group in cache.kv_cache_groups]

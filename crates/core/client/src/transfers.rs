@@ -16,6 +16,7 @@ use crate::{
     CallId, Effect, Failure, Job, Sign,
     intake::{Intake, Place, Waiting},
     nodes::{Action, Nodes},
+    recompute::Left,
     timing::{Terms, millis},
     turns::Turns,
 };
@@ -64,7 +65,7 @@ pub(crate) struct Ended {
 
 impl Transfer {
     fn bytes(&self) -> u64 {
-        self.job.begin.request.blocks().bytes()
+        self.job.begin.bytes()
     }
 
     fn direction(&self) -> usize {
@@ -113,7 +114,7 @@ impl Transfers {
     }
 
     pub fn begin(&mut self, now: Time, terms: &Terms, job: Job, out: &mut Vec<Effect>) -> TransferId {
-        let (id, call, priority) = (job.begin.id, job.call, job.begin.request.priority());
+        let (id, priority) = (job.begin.id, job.begin.request.priority());
         let mut transfer = Transfer { job, running: None, keeps_turn: false, in_intake: None };
         if transfer.needs_turn()
             && terms.recompute.is_some()
@@ -125,7 +126,7 @@ impl Transfers {
             return id;
         }
         let turns = &mut self.directions[transfer.direction()];
-        let waits_for = transfer.job.node.clone().filter(|_| transfer.needs_turn() && !turns.is_open_to(call));
+        let waits_for = transfer.job.node.clone().filter(|_| transfer.needs_turn() && !turns.is_open_to(terms));
         self.all.insert(id, transfer);
         match waits_for {
             Some(node) => turns.wait(terms, priority, id, &node),
@@ -148,12 +149,15 @@ impl Transfers {
         transfer.running = Some(running);
         transfer.keeps_turn = transfer.needs_turn() && transfer.in_intake.is_none();
         if let (true, Some(node)) = (transfer.keeps_turn, &transfer.job.node) {
-            self.directions[transfer.direction()].keep(terms.id, node);
+            self.directions[transfer.direction()].keep(terms, node);
         }
         let begin = &mut transfer.job.begin;
         begin.time_left_ms = terms.millis_left(now);
         if let Some(recompute) = terms.recompute {
-            let expiry = recompute.expiry(terms.began, begin.bytes_ahead + bytes);
+            // A range is worth waiting for as long as its block is.
+            let all = begin.request.blocks().bytes();
+            let rest = all - begin.range.map_or(0, |range| range.bytes(all).start);
+            let expiry = recompute.expiry(terms.began, begin.bytes_ahead + rest);
             begin.time_left_ms = begin.time_left_ms.min(millis(expiry - now));
             // A node allows a nanosecond for each byte ahead.
             begin.bytes_ahead = (terms.due(begin.bytes_ahead).min(terms.deadline) - now).as_nanos() as u64;
@@ -166,6 +170,13 @@ impl Transfers {
     /// A read that may leave the [`Intake`] now. It does with [`Self::start_read`].
     pub fn next_read(&self) -> Option<&Job> {
         self.get(self.intake.next()?)
+    }
+
+    /// Has a read that has not begun go to another node.
+    pub fn redirect(&mut self, id: TransferId, node: Address, request: DataRequest) {
+        if let Some(Transfer { job, running: None, .. }) = self.all.get_mut(&id) {
+            (job.node, job.begin.request) = (Some(node), request);
+        }
     }
 
     pub fn start_read(&mut self, now: Time, id: TransferId, out: &mut Vec<Effect>) {
@@ -226,9 +237,18 @@ impl Transfers {
     }
 
     /// How many seconds a load needs that ends then, and has so many bytes in later calls. `None` if it waits for a quiet node.
-    pub fn seconds_to_finish(&self, call: CallId, end: Time, bytes_after: u64) -> Option<f64> {
-        let mut sources = self.all.values().filter(|it| it.job.call == call).flat_map(|it| &it.job.node);
-        sources.all(|node| !self.nodes.is_quiet(node)).then(|| self.intake.seconds_for(end, bytes_after))
+    pub fn seconds_to_finish(&self, now: Time, call: CallId, end: Time, bytes_after: u64) -> Option<f64> {
+        let mut by_source = BTreeMap::<&Address, Left>::new();
+        for transfer in self.all.values().filter(|it| it.job.call == call) {
+            let Some(source) = &transfer.job.node else { continue };
+            by_source
+                .entry(source)
+                .or_default()
+                .add(transfer.bytes(), transfer.running.as_ref().map(|it| now - it.since));
+        }
+        let at_its_pace = self.intake.seconds_for(end, bytes_after);
+        let is_heard = by_source.keys().all(|node| !self.nodes.is_quiet(node));
+        is_heard.then(|| by_source.values().map(Left::seconds).fold(at_its_pace, f64::max))
     }
 
     /// Notes the backlog of a transfer's node. Gives the transfer's call and buffer, unless it has ended.
@@ -290,8 +310,10 @@ impl Transfers {
         for (id, disk) in running.map(|it| (it.job.begin.id, it.job.begin.request.namespace())).collect::<Vec<_>>() {
             out.push(Effect::Stop(id));
             self.finish(now, id, Err(failure), out);
-            if let Some(disk) = disk.filter(|_| is_unreachable) {
-                self.nodes.could_not_reach(now, node, disk);
+            match disk {
+                Some(disk) if is_unreachable => self.nodes.could_not_reach(now, node, disk),
+                Some(disk) => self.nodes.broke(node, disk),
+                None => {}
             }
         }
     }
@@ -326,7 +348,7 @@ impl Transfers {
         if self.tick_at.is_none_or(|at| at > now) {
             return;
         }
-        if self.all.is_empty() {
+        if self.all.is_empty() && !self.nodes.has_suspects() {
             self.tick_at = None;
             return;
         }
@@ -344,6 +366,6 @@ impl Transfers {
                 transfer.leave_turn(&mut self.directions);
             }
         }
-        self.tick_at = (!self.all.is_empty()).then(|| now + TRANSFER_TICK);
+        self.tick_at = (!self.all.is_empty() || self.nodes.has_suspects()).then(|| now + TRANSFER_TICK);
     }
 }

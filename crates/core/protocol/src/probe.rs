@@ -7,6 +7,10 @@
 pub enum Guard {
     /// Broken: a streaming load goes by its first lookup, however long it has been held and whatever its client has removed.
     HeldStreams,
+    /// Broken: a block is a hit once any range of it has come.
+    WholeBlocks,
+    /// Broken: a read of a range takes any chunk of its block for one of its own.
+    OwnRange,
     /// Broken: a namespace opens with an empty free map.
     RebuildFromRecords,
     /// Broken: lookups and reads are served in quarantine.
@@ -61,6 +65,18 @@ pub enum Guard {
     ReserveForKeeps,
     /// Broken: shares are only of the nodes that are up.
     FaultsKeepShares,
+    /// Broken: nothing is copied off a disk that is slow, unreachable or about to stop.
+    IllDisksAreCovered,
+    /// Broken: a slow disk gets its whole share of the puts.
+    IllDisksGetLess,
+    /// Broken: lookups go on naming a disk that no client can reach.
+    CutOffDisksAreHidden,
+    /// Broken: one client's word hides a disk.
+    OneClientHidesNothing,
+    /// Broken: a master that keeps stalling keeps its role and its clients.
+    SlowMastersAreLeft,
+    /// Broken: the primary's role moves on though the stalls move with it.
+    OverloadKeepsPrimary,
     /// Broken: repairs wait behind drains.
     RepairsBeforeDrains,
     /// Broken: an object's copies go to different hosts, in any racks.
