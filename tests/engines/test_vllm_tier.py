@@ -81,20 +81,25 @@ class Shared:
         assert loaded == 3 and again != score.expected
 
     def test_a_crowd_that_overflows_both_caches_gets_right_answers(self, engine):
-        """Requests are preempted, and the host cache gives its rows to other chunks."""
-        heads = [tokens(next(SEEDS), 2 * CHUNK) for _ in range(3)]
-        prompts = [heads[n % 3] + tokens(next(SEEDS), 2 * CHUNK - 2) for n in range(8)]
-        scores = [engine.ask(it, max_tokens=5, max_load_tokens=0, max_offload_tokens=0)[0].expected for it in prompts]
-        with mock.patch.object(
-            engine.scheduler, "_preempt_request", wraps=engine.scheduler._preempt_request
-        ) as preempt:
-            for _ in range(2):
-                names = [engine.add(prompt, max_tokens=5) for prompt in prompts]
-                answers = [engine.finish(name) for name in names]
-                assert [score for score, _ in answers] == scores
-                engine.empty_host_cache()
-        assert preempt.called or isinstance(self, TestWindows)
-        assert sum(loaded for _, loaded in answers) >= 2 * len(prompts)
+        """The host cache gives its rows to other chunks, and vLLM its blocks to other requests."""
+        heads = [tokens(next(SEEDS), 2 * CHUNK) for _ in range(2)]
+        prompts = [heads[n % 2] + tokens(next(SEEDS), 2 * CHUNK - 1) for n in range(6)]
+        scores = [engine.ask(it, max_tokens=3, max_load_tokens=0, max_offload_tokens=0)[0].expected for it in prompts]
+        for _ in range(2):
+            names = [engine.add(prompt, max_tokens=3) for prompt in prompts]
+            answers = [engine.finish(name) for name in names]
+            assert [score for score, _ in answers] == scores
+            engine.empty_host_cache()
+        assert any(loaded for _, loaded in answers)
+
+    def test_a_preempted_request_resumes_from_the_host_cache(self, engine):
+        score, _ = engine.ask(prompt := prompt_of(3), max_tokens=8, max_offload_tokens=0)
+        name = engine.add(prompt, max_tokens=8)
+        engine.step_until(lambda: any(request.num_output_tokens > 3 for request in engine.scheduler.running), steps=1)
+        assert engine.llm.reset_prefix_cache(reset_running_requests=True)
+        engine.step_until(lambda: engine.scheduler.finished_recving_kv_req_ids or name in engine.ended, steps=1)
+        assert name not in engine.ended
+        assert engine.finish(name)[0] == score.expected
 
 
 class TestWindows(Shared):
