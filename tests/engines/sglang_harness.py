@@ -10,6 +10,7 @@ import sys
 import urllib.request
 from pathlib import Path
 
+import pytest
 import torch
 from harness import end, free_port, launch, wait_for
 
@@ -19,7 +20,13 @@ PAGE = 16
 #: SGLang never loads the last token, so a hit is one page shorter than this.
 LENGTH = 25 * PAGE
 HIT = LENGTH - PAGE
+VERSION = importlib.metadata.version("sglang")
 _OLDER_FLAGS = {"--max-device-loras": "--max-loras-per-batch"}
+
+
+def not_in(release, reason):
+    """For a test of something that the releases which begin so can't do."""
+    return pytest.mark.skipif(VERSION.startswith(release), reason=reason)
 
 
 class Sglang:
@@ -45,7 +52,7 @@ class Sglang:
             command += ["--hicache-storage-backend-extra-config", self.backend]
         # A warm-up's saves could be counted late, and pass for those that `fill` waits for.
         command += ["--skip-server-warmup", *flags]
-        if importlib.metadata.version("sglang").startswith("0."):
+        if VERSION.startswith("0."):
             command = [_OLDER_FLAGS.get(word, word) for word in command]
         environment |= {
             "GLOO_SOCKET_IFNAME": "lo",

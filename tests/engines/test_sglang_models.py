@@ -9,7 +9,7 @@ import torch
 import transformers
 import vllm_models
 from harness import byte_tokenizer, tiny_model, tokens, wait_for
-from sglang_harness import LENGTH, PAGE, Sglang, running
+from sglang_harness import LENGTH, PAGE, Sglang, not_in, running
 
 SHAPE = {"hidden_size": 128, "intermediate_size": 128, "num_hidden_layers": 4, "num_attention_heads": 4}
 SHAPE |= {"vocab_size": 1024, "max_position_embeddings": 4096, "initializer_range": 0.1}
@@ -40,6 +40,7 @@ def sliding_window_model(tmp_path):
     return save_model(tmp_path / "model", config)
 
 
+@not_in("0.", "it gives this model no pool for its windows")
 def test_a_backend_that_computes_wrong_windows_is_refused(options, tmp_path):
     server = Sglang(tmp_path / "log", sliding_window_model(tmp_path), options, UNMENDED_WINDOWS="1")
     with pytest.raises(AssertionError), running(server):
@@ -47,6 +48,7 @@ def test_a_backend_that_computes_wrong_windows_is_refused(options, tmp_path):
     assert "computes wrong state for sliding-window models" in server.log()
 
 
+@not_in("0.", "it gives this model no pool for its windows")
 def test_a_sliding_window_hybrid(options, tmp_path):
     model, prompt = sliding_window_model(tmp_path), tokens(0, LENGTH + 1)
     with two_and_a_plain_one(tmp_path, model, options) as (a, b, plain):
@@ -166,6 +168,7 @@ def test_mla_is_stored_once_for_two_ranks(cluster, options, tmp_path):
         assert len(cluster.objects()) - before == 4
 
 
+@not_in("0.5.21", "requests with media are not cached")
 def test_images_are_known_by_their_contents(options, tmp_path):
     from PIL import Image
 

@@ -13,7 +13,7 @@ import torch
 from harness import PATIENT, assert_feeds_the_dashboard, tiny_model, tokens, wait_for
 from hit_rate import assert_counted
 from router import Router
-from sglang_harness import HIT, LENGTH, PAGE, Sglang, running
+from sglang_harness import HIT, LENGTH, PAGE, Sglang, not_in, running
 
 import kvkeep
 
@@ -109,6 +109,7 @@ class TestFullAttention:
         a.fill(prompt, lora_path="live")
         b.assert_hit(prompt, b.fill(prompt, lora_path="kept", cache_salt="recomputed"), lora_path="kept")
 
+    @not_in("0.5.21", "it does not say which turn is the first, so no turn loads")
     def test_a_streaming_session_loads_its_first_turn_and_goes_on(self, pair):
         (a, b), prompt, more = pair, tokens(13, LENGTH), tokens(14, 100)
         first = a.fill(prompt)
@@ -118,6 +119,7 @@ class TestFullAttention:
         b.assert_hit(more, expected, 0, session_params=session)
         b.call("/close_session", {"session_id": session["id"]})
 
+    @not_in("0.", "its sessions have no share_history")
     @pytest.mark.parametrize(("second", "loaded"), [({}, 368), ({"lora_path": "for a turn"}, 112)])
     def test_a_session_shares_nothing_after_a_turn_with_another_adapter(self, pair, folder, second, loaded):
         from peft import LoraConfig, get_peft_model
@@ -189,6 +191,7 @@ class TestFullAttention:
         a.flush()
         a.fill(prompt)
 
+    @not_in("0.5.21", "it ends its scheduler if that flush fails")
     def test_old_state_is_not_used_after_an_update_whose_flush_failed(self, pair, folder):
         (a, _), prompt = pair, tokens(15, LENGTH)
         a.flush()
@@ -245,6 +248,7 @@ def test_a_slow_link_costs_no_answer_and_no_weight_update(slow_cluster, tmp_path
         server.assert_hit(prompt, server.ask(prompt, cache_salt="recomputed")[1], 0)
 
 
+@not_in("0.", "it publishes no events of a backend's")
 def test_a_router_follows_the_local_cache_of_two_ranks(options, tmp_path):
     tiny_model().save_pretrained(model := tmp_path / "model")
     # A page takes 32 KiB on each rank, and a prompt 1.6 MiB.

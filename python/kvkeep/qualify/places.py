@@ -14,6 +14,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 _DEFINITION = re.compile(r"(?:def|class) (\w+)|(\w+)(?::[^=\n]+)? = |^ +(\w+): ", re.M)
+_WRAPPERS = ("intercept", "wrap", "self._wrap", "find_caller")
 
 
 def check_places(engine: str) -> tuple[int, list[str]]:
@@ -36,7 +37,7 @@ def check_places(engine: str) -> tuple[int, list[str]]:
 
 def _wrapped(nodes: Iterable[ast.AST]) -> Iterator[str]:
     for node in nodes:
-        if isinstance(node, ast.Call) and ast.unparse(node.func) in ("intercept", "self._wrap", "find_caller"):
+        if isinstance(node, ast.Call) and ast.unparse(node.func) in _WRAPPERS:
             yield from (str(argument.value) for argument in node.args if isinstance(argument, ast.Constant))
 
 
