@@ -10,8 +10,10 @@ from dataclasses import dataclass, field
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorMetadata, KVConnectorWorkerMetadata
 
+from ..adapter.heads import Split
 from ..adapter.identity import Keyspace
 from ..adapter.load_clock import Measurement
+from ..adapter.state import State
 from ..adapter.store import PLAIN_SAVE, SaveOptions
 from .checkpoints import Checkpoints
 
@@ -48,6 +50,8 @@ class Load:
     timeout: float
     #: Whether the objects before a missing one are of use. vLLM allows that only if all layers have full attention.
     keeps_prefix: bool = False
+    #: From the request's `Route`. The scheduler chooses for all the workers.
+    cluster: int = 0
 
 
 @dataclass
@@ -57,6 +61,7 @@ class Save:
     adapter: Adapter | None = None
     #: For `Marks`: all of the request's full blocks.
     context: list[Block] = field(default_factory=list)
+    cluster: int = 0
 
 
 @dataclass
@@ -92,11 +97,16 @@ class Inspection:
     """What one worker holds."""
 
     rank: int
-    #: By group. Equal among workers that hold the same bytes.
+    #: By group. Without `splits`, these are equal among workers that hold the same bytes.
     shards: list[Keyspace]
     #: The size of one block of each group for which this worker has layers.
     block_bytes: dict[int, int]
     weights: Weights
+    #: By group, if its objects are stored by head. Or why they are not, if that was asked for.
+    splits: list[Split] | str | None = None
+
+    def parts(self, group: int) -> list[Keyspace]:
+        return parts_of(self.shards, self.splits, group)
 
 
 @dataclass
@@ -111,6 +121,8 @@ class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
     has_lost_cache: bool = False
     #: Nothing that builds on these is saved.
     spoilt_blocks: set[int] = field(default_factory=set)
+    #: Why a worker will never save again. It has logged the details.
+    fault: State | None = None
 
     def aggregate(self, other: Report) -> Report:
         return Report(
@@ -120,7 +132,15 @@ class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
             self.loads + other.loads,
             self.has_lost_cache or other.has_lost_cache,
             self.spoilt_blocks | other.spoilt_blocks,
+            self.fault or other.fault,
         )
+
+
+def parts_of(shards: list[Keyspace], splits: list[Split] | str | None, group: int) -> list[Keyspace]:
+    """One for each object that a worker holds of a chunk of this group. They are all of one size."""
+    if isinstance(splits, list):
+        return [shards[group].narrow(part=part) for part in splits[group].parts]
+    return [shards[group]]
 
 
 def object_keys(keyspace: Keyspace, shard: Keyspace, group: int, names: list[bytes]) -> list[bytes]:
