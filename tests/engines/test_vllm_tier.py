@@ -8,7 +8,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from harness import PATIENT, tokens, vllm_environment
+from harness import PATIENT, Cluster, tokens, vllm_environment
 
 os.environ |= vllm_environment(threads=1)
 sys.path.append(str(Path(__file__).with_name("site-packages")))
@@ -21,6 +21,7 @@ from vllm import SamplingParams
 from vllm.lora.request import LoRARequest
 
 from kvkeep.adapter.identity import Unsupported
+from kvkeep.adapter.routes import Route
 from kvkeep.adapter.store import Store
 from kvkeep.vllm.tier.options import settings_of, with_tier
 
@@ -220,6 +221,22 @@ class TestFullAttention(Shared):
             score, _ = engine.ask(prompt := prompt_of(3))
         assert engine.ask_afresh(prompt) == (score.expected, 3)
         assert engine.ask_afresh(prompt) == (score.expected, 3)
+
+
+def test_a_prompt_is_loaded_from_the_group_that_has_it_and_moves_whole(tmp_path):
+    with (
+        Cluster(tmp_path, nodes=1, disk_size="64MiB", groups=2) as cluster,
+        contextlib.closing(Engine(models.llama(tmp_path / "model"), {"masters": cluster.masters, **PATIENT})) as engine,
+    ):
+        with mock.patch.object(Store, "choose", return_value=Route(1, 1)):
+            score, _ = engine.ask_afresh(prompt := prompt_of(3))
+        with mock.patch.object(Store, "choose", return_value=Route(0, 0)):
+            assert engine.ask_afresh(prompt, max_offload_tokens=0) == (score.expected, 0)
+        assert engine.ask_afresh(prompt, max_offload_tokens=0) == (score.expected, 3)
+        with mock.patch.object(Store, "choose", return_value=Route(1, 0)):
+            score, loaded = engine.ask_afresh(longer := prompt + prompt_of(1))
+        with mock.patch.object(Store, "choose", return_value=Route(0, 0)):
+            assert (loaded, *engine.ask_afresh(longer)) == (3, score.expected, 4)
 
 
 def test_frozen_nodes_cost_only_the_hit(tmp_path, options, cluster):

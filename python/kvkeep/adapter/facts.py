@@ -38,11 +38,8 @@ from . import code as codes
 from .code import definition_of, digest_code, digest_package, is_code, name_of, package_of, version_of
 from .errors import log
 from .harmless import Harmless
-from .identity import Secret
+from .identity import EXPLAIN_VARIABLE, Secret
 from .tensors import digest_tensors, unpacked
-
-#: A folder. If it is set, each list of facts is written there, so that an operator can compare two servers.
-EXPLAIN_VARIABLE = "KVKEEP_EXPLAIN_KEYS"
 
 _SCALARS = (type(None), bool, int, float, str, bytes, complex)
 #: Their repr says all, and is the same in every process.

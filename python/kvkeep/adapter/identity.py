@@ -17,6 +17,8 @@ from pathlib import PurePath
 #: Raised whenever an adapter changes how it lays out an object, or may have saved one under the wrong key. If only
 #: some set-ups may have, their key space is narrowed by a `revision` instead, and the others stay warm.
 FORMAT_VERSION = 7
+#: A folder. If it is set, each list of facts is written there, so that an operator can compare two servers.
+EXPLAIN_VARIABLE = "KVKEEP_EXPLAIN_KEYS"
 
 
 class Unsupported(ValueError):

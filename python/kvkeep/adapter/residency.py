@@ -91,10 +91,13 @@ class Residency:
         # Tails go first, as they do from the engines' own caches.
         return [self._announced.pop(key).removed for key in reversed(keys)]
 
+    def _exist(self, store: Store, keys: list[bytes]) -> list[bool]:
+        return store.exists_locally(keys)
+
     def _are_held(self, blocks: list[Block]) -> list[bool]:
         def ask(cluster: int) -> Iterator[bool]:
             keys = [key for block in blocks if block.cluster == cluster for key in block.keys]
-            return iter(self._store.of(cluster).exists_locally(keys))
+            return iter(self._exist(self._store.of(cluster), keys))
 
         answers = {cluster: ask(cluster) for cluster in {block.cluster for block in blocks}}
         return [sum(next(answers[it.cluster]) for _ in it.keys) == len(it.keys) for it in blocks]

@@ -11,6 +11,7 @@ from typing import Any
 from .. import Client
 from .harmless import parse_harmless
 from .identity import Unsupported
+from .inheritance import parse_pairs
 
 _WEEK_S = 7 * 24 * 3600
 #: The most seconds of each option that is a time.
@@ -45,6 +46,12 @@ class Settings:
     serve_peers: bool = True
     rack: str | None = None
     trace: str | None = None
+    #: Tells routers of saves in the cluster too, so that they can expect a short prefill. It is off because they credit
+    #: only this server, though any could load those blocks. Set it for a router that weighs storage low, and plans by
+    #: the prefill that is left. See journal/routers.md.
+    announce_saves: bool = False
+    #: As `Inheritance` takes it.
+    inherit: str | Sequence[str] = ()
     #: Read by `Release`, before the adapter is imported.
     try_release: str | Sequence[str] | None = None
     #: Caches what only a GPU can test: quantised models, vLLM's context parallelism and ring buffers, and DeepSeek V4
@@ -69,6 +76,7 @@ class Settings:
             raise Unsupported('set "masters" to the path of the cluster file, or to its line, "ID@host:port,…"')
         settings = cls(**{**options, "masters": masters, "given": frozenset(options)})
         parse_harmless(settings.harmless)
+        parse_pairs(settings.inherit)
         for name in _LONGEST:
             if mistake := mistaken_seconds(name, options.get(name)):
                 raise Unsupported(mistake)
@@ -76,7 +84,7 @@ class Settings:
             raise Unsupported('"keep" is longer than "ttl", so every keep would be declined')
         if type(settings.copies) is not int or not 1 <= settings.copies <= _MOST_COPIES:
             raise Unsupported(f'"copies" must be a whole number from 1 to {_MOST_COPIES}, not {settings.copies!r}')
-        for name in ("serve_peers", "encrypt", "share_across_tp", "experimental"):
+        for name in ("serve_peers", "encrypt", "share_across_tp", "announce_saves", "experimental"):
             if not isinstance(options.get(name, False), bool):
                 raise Unsupported(f'"{name}" must be true or false, not {options[name]!r}')
         for name in ("listen", "advertise"):

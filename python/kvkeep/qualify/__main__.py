@@ -3,6 +3,9 @@
     python -m kvkeep.qualify vllm serve MODEL [FLAGS]
     python -m kvkeep.qualify python -m sglang.launch_server --model-path MODEL [FLAGS]
 
+With --upgrade-from, it checks that two releases answer rightly from each other's state, and prints the option that
+lets the new one inherit the cache.
+
 Exits 0 if the release is safe to try, 1 if it is not, and 2 for a mistake in the command.
 """
 
@@ -11,53 +14,49 @@ from __future__ import annotations
 import argparse
 import importlib
 import json
-import random
 import re
+import shlex
 import shutil
 import signal
-import statistics
 import sys
 import tempfile
-import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from .._local_cluster import LocalCluster
 from ..adapter.errors import INTERNAL_ERROR
 from ..adapter.settings import Settings
+from .answers import TOLERANCE, Check, await_saves, check_hits, distance, distance_of_wrong_state, make_prompts
 from .places import check_places
-from .servers import Answer, Failed, Server, Sglang, Vllm
+from .servers import Failed, Server, Sglang, Vllm
+from .upgrade import Upgrade
 
-_PROMPTS = 3
-#: The tokens of a prompt past its last whole block. With few, the answer depends most on the state that was loaded.
-_TAIL = 4
-#: A hit may be this far from the computed answer, as a share of how far another prompt's state would put it.
-_TOLERANCE = 0.15
+#: Those that decide the keys, or whether anything is cached.
+_OPTIONS = ("model_id", "harmless", "experimental", "share_across_tp", "try_release", "inherit")
 _COMPLAINTS = re.compile(
     f"(?:{INTERNAL_ERROR}|kvkeep: RUNNING WITHOUT|kvkeep: this server (?:caches|shares) no|kvkeep refuses).*"
 )
-
-Check = tuple[bool, str]
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(
         "python -m kvkeep.qualify", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument(
-        "--options", type=json.loads, default={}, help="JSON with your model_id, harmless or experimental"
-    )
+    parser.add_argument("--options", type=json.loads, default={}, help=f"JSON with your {', '.join(_OPTIONS)}")
+    parser.add_argument("--upgrade-from", type=shlex.split, metavar="COMMAND", help="starts the earlier release")
     parser.add_argument("--tokens", type=int, default=2048, help="of each prompt's prefix (default: %(default)s)")
-    parser.add_argument("--disk-size", default="4GiB", help="room for three prompts' state (default: %(default)s)")
+    parser.add_argument("--disk-size", default="4GiB", help="room for six prompts' state (default: %(default)s)")
     parser.add_argument("--patience", type=float, default=1800, help="seconds for a start (default: %(default)s)")
     parser.add_argument("command", nargs=argparse.REMAINDER, help="starts the server, without kvkeep")
     args = parser.parse_args()
     args.command = args.command[args.command[:1] == ["--"] :]
-    if not args.command or not shutil.which(args.command[0]):
+    if not all(
+        command and shutil.which(command[0]) for command in (args.command, args.upgrade_from) if command is not None
+    ):
         parser.error("give the command that starts the server, such as: vllm serve MODEL")
-    if not isinstance(args.options, dict) or set(args.options) - {"model_id", "harmless", "experimental"}:
-        parser.error('--options takes a JSON object with "model_id", "harmless" or "experimental"')
+    if not isinstance(args.options, dict) or set(args.options) - set(_OPTIONS):
+        parser.error(f"--options takes a JSON object with any of {', '.join(_OPTIONS)}")
     if args.tokens < 1:
         parser.error("--tokens must be positive")
     engine = "sglang" if any(Path(word).name.startswith("sglang") for word in args.command[:3]) else "vllm"
@@ -70,16 +69,20 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix="kvkeep-qualify-"))
     print(f"Trying {engine} {version}. The servers' logs are in {folder}", flush=True)
-    is_safe = True
-    for has_passed, text in _checks(engine, version, args, folder):
+    is_safe, upgrade = True, Upgrade()
+    for has_passed, text in _checks(engine, version, args, folder, upgrade):
         print("ok    " if has_passed else "FAILED", text, flush=True)
         is_safe &= has_passed
     verdict = "It is safe to set" if is_safe else "Do NOT set"
-    print(f'{verdict} "try_release": "{version}" for this model and these flags.')
+    option = f'"try_release": "{version}"'
+    if args.upgrade_from:
+        needs_both = is_safe and not _release(engine).is_tested
+        option = (f'"inherit": "{upgrade.pair}"' if is_safe else '"inherit"') + f" and {option}" * needs_both
+    print(f"{verdict} {option} for this model and these flags.")
     return int(not is_safe)
 
 
-def _checks(engine: str, version: str, args: argparse.Namespace, folder: Path) -> Iterator[Check]:
+def _checks(engine: str, version: str, args: argparse.Namespace, folder: Path, upgrade: Upgrade) -> Iterator[Check]:
     count, gone = check_places(engine)
     # An older release that is tested lacks some, and the adapter knows that.
     is_whole = not gone or _release(engine).is_tested
@@ -87,7 +90,15 @@ def _checks(engine: str, version: str, args: argparse.Namespace, folder: Path) -
     yield from ((False, f"  {place} is gone") for place in gone if not is_whole)
     try:
         with LocalCluster(folder / "cluster", masters=1, nodes=1, disk_size=args.disk_size) as cluster:
-            yield from _compare_servers(Sglang if engine == "sglang" else Vllm, version, args, folder, cluster)
+            kind = Sglang if engine == "sglang" else Vllm
+            tried = args.options.get("try_release", [])
+            # With both timeouts set, no hit is declined as slower than recomputing.
+            options = {"masters": cluster.addresses, "timeout": 30, "lookup_timeout": 10} | args.options
+            options["try_release"] = [version, *(tried if isinstance(tried, list) else [tried])]
+            if args.upgrade_from:
+                yield from upgrade.compare(kind, options, args, folder, cluster)
+            else:
+                yield from _compare_servers(kind, version, options, args, folder, cluster)
     except (Failed, RuntimeError) as error:
         yield False, str(error)
     finally:
@@ -101,15 +112,18 @@ def _release(engine: str) -> Any:
 
 
 def _compare_servers(
-    kind: type[Server], version: str, args: argparse.Namespace, folder: Path, cluster: LocalCluster
+    kind: type[Server],
+    version: str,
+    options: dict[str, Any],
+    args: argparse.Namespace,
+    folder: Path,
+    cluster: LocalCluster,
 ) -> Iterator[Check]:
-    # With both timeouts set, no hit is declined as slower than recomputing.
-    options = {"masters": cluster.addresses, "timeout": 30, "lookup_timeout": 10, "try_release": version} | args.options
-    prompts = [[*_tokens(seed, args.tokens), *_tokens(-1, _TAIL)] for seed in range(2, 2 + _PROMPTS)]
+    prompts = make_prompts(args.tokens)
     with kind(args.command, options, folder / "first", args.patience) as first:
         first.wait()
         computed = [first.ask(prompt) for prompt in prompts]
-        _await_saves(cluster)
+        await_saves(cluster)
     with kind(args.command, options, folder / "second", args.patience) as second:
         second.wait()
         loaded = [second.ask(prompt) for prompt in prompts]
@@ -126,38 +140,10 @@ def _compare_servers(
     least, wrongly = (how(it.cached_tokens for it in each) for how, each in ((min, loaded), (max, strangers)))
     yield least > 0, f"hits: the second server loaded at least {least} of each prompt's {len(prompts[0])} tokens"
     yield wrongly == 0, f"misses: it loaded {wrongly} tokens with another salt or another first token"
-    # The prompts end alike, so one's answer is what another's would be with the wrong state.
-    hit, wrong = _distance(computed, loaded), _distance(computed, [*computed[1:], computed[0]])
-    yield hit < _TOLERANCE * wrong, f"log-probabilities: a hit moves them by {hit:.4f}, and wrong state by {wrong:.4f}"
+    yield check_hits(computed, loaded)
     if kept:
-        moved = _distance(loaded, kept)
-        yield moved < _TOLERANCE * wrong, f"keeps: waiting for one moves the log-probabilities by {moved:.4f}"
-
-
-def _tokens(seed: int, count: int) -> list[int]:
-    return random.Random(seed).choices(range(100, 1000), k=count)
-
-
-def _await_saves(cluster: LocalCluster) -> None:
-    """Until the number of objects has stood for three seconds, or there has been none for thirty."""
-    counts = [0]
-    while counts[-4:] != counts[-1:] * 4 or (not counts[-1] and len(counts) < 30):
-        counts.append(cluster.status().get("objects", 0))
-        time.sleep(1)
-
-
-def _distance(ones: Sequence[Answer], others: Sequence[Answer]) -> float:
-    """The mean difference, up to where two answers part. A candidate that one lacks counts as its least likely."""
-    means = []
-    for one, other in zip(ones, others, strict=True):
-        gaps = []
-        for ours, theirs in zip(one.steps, other.steps, strict=True):
-            floors = min(ours.values()), min(theirs.values())
-            gaps += [abs(ours.get(token, floors[0]) - theirs.get(token, floors[1])) for token in ours | theirs]
-            if max(ours, key=ours.__getitem__) != max(theirs, key=theirs.__getitem__):
-                break
-        means.append(statistics.fmean(gaps))
-    return statistics.fmean(means)
+        moved, wrong = distance(loaded, kept), distance_of_wrong_state(computed)
+        yield moved < TOLERANCE * wrong, f"keeps: waiting for one moves the log-probabilities by {moved:.4f}"
 
 
 if __name__ == "__main__":

@@ -15,6 +15,8 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
+from ..adapter.inheritance import PAIR_FILE
+
 _KEEP_S = 60
 _NEW_TOKENS = 8
 _CANDIDATES = 5
@@ -76,6 +78,13 @@ class Server:
 
     def facts(self) -> set[str]:
         return {line for file in self._name.glob("*.txt") for line in file.read_text().splitlines()}
+
+    def key_spaces(self) -> list[str]:
+        """Its own, and the one that it uses."""
+        try:
+            return (self._name / PAIR_FILE).read_text().split("=")
+        except OSError as error:
+            raise Failed(f"the server has no key space, or runs an older kvkeep. See {self.log_file}") from error
 
     def ask(self, prompt: Sequence[int], salt: str | None = None) -> Answer:
         raise NotImplementedError

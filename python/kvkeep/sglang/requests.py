@@ -11,6 +11,7 @@ from sglang.srt.runtime_context import get_exec
 
 from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace
+from ..adapter.inheritance import Inheritance
 from ..adapter.tensors import digest_tensors
 from . import older
 from .causality import why_media_are_unknown, why_prefixes_differ
@@ -27,8 +28,9 @@ _ALONE = "|alone="
 class Requests:
     """The wrappers run on the scheduler's thread."""
 
-    def __init__(self, scheduler: Any) -> None:
+    def __init__(self, scheduler: Any, inheritance: Inheritance) -> None:
         self._scheduler = scheduler
+        self._inheritance = inheritance
         self._runner = scheduler.tp_worker.model_runner
         self._adapters: WeakKeyDictionary[Any, str] = WeakKeyDictionary()
         self._alone: WeakSet[Any] = WeakSet()
@@ -83,6 +85,9 @@ class Requests:
             or any(getattr(request, name, None) is not None for name in _UNHASHED_INPUTS)
         ):
             self._set_apart(request)
+        is_plain_text = not request.lora_id and request.multimodal_inputs is None
+        if (own := self._inheritance.own) and not is_plain_text and not (request.extra_key or "").endswith(own):
+            request.extra_key = f"{request.extra_key or ''}|own={own}"
         if is_streaming:
             # A turn goes on from the state of all earlier ones, whatever adapter or inputs those had.
             (keys := self._session_keys.setdefault(request.session, set())).add(request.extra_key)

@@ -22,6 +22,7 @@ from ..adapter.costs import Costs
 from ..adapter.errors import log, never_raises
 from ..adapter.heads import sizes_of_rank, tell_of_no_split
 from ..adapter.identity import Keyspace, Secret, Unsupported
+from ..adapter.inheritance import Inheritance
 from ..adapter.intercept import intercept, surviving
 from ..adapter.settings import Settings
 from ..adapter.state import State
@@ -111,7 +112,8 @@ class Server:
         self._base = Keyspace().narrow(engine=("sglang", sglang.__version__), model_id=settings.model_id, revision=1)
         self._wrappers = ExitStack()
         self._named, self._harmless = bool(settings.model_id), HARMLESS.adding(settings.harmless)
-        self._requests = Requests(scheduler)
+        self._inheritance = Inheritance(settings.inherit)
+        self._requests = Requests(scheduler, self._inheritance)
         #: The weights as last hashed. They describe the model unless `_changing`.
         self._keyspace = self._base
         self._changing = False
@@ -312,7 +314,8 @@ class Server:
             keyspace = self._base.narrow(any_rank=ranks[0], weights=weights)
         else:
             keyspace = self._base.narrow(ranks=ranks, **({"pieces": pieces} if any(pieces) else {}))
-        return keyspace.private() if any(isinstance(rank, Secret) for rank in ranks) else keyspace
+        is_secret = any(isinstance(rank, Secret) for rank in ranks)
+        return self._inheritance.apply(keyspace.private() if is_secret else keyspace)
 
     # Even a rank that fails must take part in the gather, or the others would wait for it for ever.
     @never_raises(None)

@@ -24,6 +24,7 @@ from ..adapter.errors import log, never_raises, or_without_cache
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.residency import Residency
+from ..adapter.saved_blocks import SavedBlocks
 from ..adapter.settings import Settings
 from ..adapter.state import State
 from ..adapter.store import SaveOptions, Store
@@ -87,10 +88,10 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         self._store = Store(settings, runner.gpu_id if runner else self._config.tp_rank)
         self._parts.callback(self._store.close)
         self._routes = Routes(self._store)
-        self._residency = Residency(self._store)
+        self._residency = (SavedBlocks if settings.announce_saves else Residency)(self._store)
         self._parts.callback(self._residency.close)
         self._parts.callback(self._model.close)
-        if settings.local_cache and self._model.is_starting and can_publish(self._config):
+        if (settings.local_cache or settings.announce_saves) and self._model.is_starting and can_publish(self._config):
             self.publishes_kv_events = True
             self.kv_event_shard, self.kv_event_shard_count = shard_of(self._config)
         self._unannounced = None

@@ -8,6 +8,9 @@ OWN_PREFIX = "kvkeep_"
 #: Tells the workers which block is for the `Canary`.
 CANARY_METHOD = f"{OWN_PREFIX}place_canary"
 
+#: The method of the engine itself that `route` calls.
+MATCH_METHOD = f"{OWN_PREFIX}cached_tokens"
+
 #: They run the model on no request's tokens.
 DUMMY_STEPS = ("execute_dummy_batch", "probe_forward")
 

@@ -232,6 +232,14 @@ def shard_keyspaces(
         whole = whole.narrow(revision=2)
     if cache.has_mamba_layers and device.type == "cpu":
         whole = whole.narrow(revision=4)
+    return [whole.narrow(place=place.digest) for place in shard_places(config, cache, rank, splits)]
+
+
+def shard_places(config: Any, cache: Any, rank: int, splits: list[Split] | None = None) -> list[Keyspace]:
+    """Only what tells this worker's objects from the others'. The server's key space covers `shard_keyspaces`."""
     if splits:
-        return [whole.narrow(stage=rank // parallel.tensor_parallel_size, parts=split.count) for split in splits]
-    return [whole.narrow(part=rank // tp_replicas(config, group)) for group in cache.kv_cache_groups]
+        return [
+            Keyspace().narrow(stage=rank // config.parallel_config.tensor_parallel_size, parts=it.count)
+            for it in splits
+        ]
+    return [Keyspace().narrow(part=rank // tp_replicas(config, group)) for group in cache.kv_cache_groups]

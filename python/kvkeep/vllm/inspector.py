@@ -21,7 +21,7 @@ from .canary import Canary
 from .cpu_rope import watch_cpu_rope
 from .engine import models_of
 from .heads import find_splits
-from .identity import declared_harmless, shard_keyspaces
+from .identity import declared_harmless, shard_keyspaces, shard_places
 from .lora import WorkerAdapters
 from .messages import Adapter, Inspection, Report
 from .nans import Numbers
@@ -60,7 +60,8 @@ class Inspector:
         models = models_of(self._worker)
         self.splits = find_splits(self._config, cache, tensors, models.values(), self.rank) if any_tp else None
         splits = self.splits if isinstance(self.splits, list) else None
-        self.shards = shard_keyspaces(self._config, cache, tensors, self.rank, splits)
+        self.shards = shard_places(self._config, cache, self.rank, splits)
+        self._layouts = shard_keyspaces(self._config, cache, tensors, self.rank, splits)
         self._weights = WorkerWeights(
             self._worker, self._model_id, tensors.values(), declared_harmless(self._config), self._fail
         )
@@ -77,7 +78,9 @@ class Inspector:
         self.place_canary(self._canary_block, at_once=True)
         self._adapters.inspect()
         weights = self._weights.inspect()
-        self._report.inspections.append(Inspection(self.rank, self.shards, block_bytes, weights, self.splits))
+        self._report.inspections.append(
+            Inspection(self.rank, self.shards, block_bytes, weights, self.splits, self._layouts)
+        )
         self._report.has_lost_cache |= self._has_lost_cache
         self._has_lost_cache = False
 

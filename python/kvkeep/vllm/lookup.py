@@ -108,6 +108,15 @@ class Lookups:
 
         lookup.marker = self._threads.submit(run)
 
+    def count(self, lookup: Lookup) -> Future[int]:
+        """How many tokens a request could load. That counts as no use or miss."""
+
+        def run() -> int:
+            store = self._store.of(self._choose(lookup).source)
+            return self._match(store, lookup, lookup.began, 0).chunks * (self._full or self._partial)[0].chunk_tokens
+
+        return self._threads.submit(run)
+
     def prefetch(self, lookup: Lookup) -> None:
         """Brings what a load of this prompt would read into the local cache, or nothing if its turn comes too late."""
         self._prefetch_threads.submit(self._prefetch, lookup)

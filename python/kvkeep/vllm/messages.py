@@ -104,6 +104,8 @@ class Inspection:
     weights: Weights
     #: By group, if its objects are stored by head. Or why they are not, if that was asked for.
     splits: list[Split] | str | None = None
+    #: By group, the order in which its kernels keep the bytes.
+    layouts: list[Keyspace] = field(default_factory=list)
 
     def parts(self, group: int) -> list[Keyspace]:
         return parts_of(self.shards, self.splits, group)

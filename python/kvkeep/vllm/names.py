@@ -37,14 +37,19 @@ class Medium:
 class Names:
     """One request's names, which grow with its tokens."""
 
-    def __init__(self, config: Any, request: Any, chunk_tokens: int, adapter: str | None) -> None:
+    def __init__(
+        self, config: Any, request: Any, chunk_tokens: int, adapter: str | None, own: str | None = None
+    ) -> None:
+        """`own` is as in `Inheritance`."""
         self.media = [describe_medium(config, item) for item in request.mm_features]
         self._request = request
         self._chunk_tokens = chunk_tokens
         #: The state of an EAGLE or MTP layer depends on this many later tokens too.
         self._lookahead: int = config.num_prefill_lookahead_tokens
         self._unseen_from = min((medium.start for medium in self.media if medium.digest is None), default=2**62)
-        self._root = Keyspace().narrow(salt=request.cache_salt or None, adapter=adapter, chunk=chunk_tokens).digest
+        root = Keyspace().narrow(salt=request.cache_salt or None, adapter=adapter, chunk=chunk_tokens)
+        is_plain_text = not (adapter or self.media) and request.prompt_embeds is None
+        self._root = (root if own is None or is_plain_text else root.narrow(own=own)).digest
         self._names: list[bytes] = []
 
     def count(self, tokens: int) -> int:

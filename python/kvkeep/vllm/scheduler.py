@@ -36,6 +36,7 @@ from .holds import Holds
 from .keeps import KeepAnswers
 from .lookup import Found, Lookup, Lookups
 from .marks import WrittenBlocks
+from .matches import answer_routers
 from .messages import Load, Plan, Report, Save, Transfer
 from .names import Names
 from .parking import deferred_blocks_freed, release_parked
@@ -68,6 +69,7 @@ class Scheduler:
             self._forget,
             has_marks=True,
             any_tp=not self._why_not_split,
+            inherit=settings.inherit,
         )
         self._weights, self._barrier = self._tracker.weights, self._tracker.barrier
         self._clock = PrefillClock(self._store.costs.computed)
@@ -92,9 +94,8 @@ class Scheduler:
         # vLLM ends a step at a multiple of its smallest block, and takes the state there for that at a block's end.
         if any(group.is_recurrent and self._block_tokens % group.block_tokens for group in self._groups):
             self._tracker.turn_off("some layers have smaller blocks than the recurrent ones, which vLLM gets wrong")
-        folder = self._store.settings.local_cache
-        if folder and self._pool.enable_kv_cache_events:
-            self._events = Events(self._store, folder, manager, self._groups)
+        self._events = Events.if_wanted(self._store, manager)
+        answer_routers(self._tracker, lambda names, tokens: self._lookups.count(self._lookup_of(names, tokens)))
         self._tracker.watch(manager, "reset_prefix_cache", self._reset_prefix_cache)
 
     @property
@@ -297,7 +298,7 @@ class Scheduler:
         if not (self._store.settings.local_cache and self._loads_on):
             return
         for prompt in prompts_to_prefetch(tracked.request):
-            names = Names(self._config, prompt, self._chunk_tokens, tracked.adapter)
+            names = self._tracker.names(prompt, tracked.adapter)
             lookup = self._lookup_of(names, prompt.num_tokens)
             # Another prompt's tokens may be only its start, so their last chunk counts too.
             self._lookups.prefetch(lookup if prompt is tracked.request else replace(lookup, most=len(lookup.names)))
@@ -313,7 +314,10 @@ class Scheduler:
         self._lookups.remove_marker(lookup)
         if self._events is not None and tracked.keyspace == self._weights.keyspace:
             names = tracked.names.first(tracked.names.count(tracked.request.num_tokens))
-            self._events.offer_request(tracked.request, replace(lookup, names=names))
+            whole = replace(lookup, names=names)
+            for group in (group for group in self._groups if group.is_full):
+                keys = functools.partial(whole.keys, group.number, range(len(names)))
+                self._events.offer(tracked.request, group, len(names), keys, lookup.route.target)
 
     def _await_lookup(self, lookup: Lookup, tokens: int) -> bool:
         """Whether the request should go on, with or without an answer."""

@@ -45,12 +45,13 @@ class Tracker:
         finish_method: str,
         on_forget: Callable[[Tracked], None],
         has_marks: bool = False,
-        any_tp: bool = False,
+        **keys: Any,
     ) -> None:
+        """`keys` go to `ServerWeights`."""
         engine = find_caller("EngineCore")
         self._executor = executor = engine and engine.model_executor
         self.barrier: Barrier | None = executor and Barrier(executor, finish_method)
-        self.weights = ServerWeights(config, model_id, executor, any_tp)
+        self.weights = ServerWeights(config, model_id, executor, **keys)
         self.requests: dict[str, Tracked] = {}
         #: Those that a reset has taken from loads. No load starts until the workers have been inspected again.
         self.released_blocks: set[int] = set()
@@ -130,7 +131,7 @@ class Tracker:
             if is_same and earlier.preemptions == request.num_preemptions:
                 return earlier
             self.forget(earlier)
-        names = Names(self._config, request, self._chunk_tokens, adapter)
+        names = self.names(request, adapter)
         is_known = is_settled and self.weights.may_be_cached and not (lora and adapter is None)
         if unnamed := unnamed_input(request):
             warn_once(f"requests with {unnamed} are not cached, nor is what others compute on their state")
@@ -142,6 +143,16 @@ class Tracker:
             tracked.most_loaded_tokens = 0
         self.requests[request.request_id] = tracked
         return tracked
+
+    def names(self, request: Any, adapter: str | None) -> Names:
+        return Names(self._config, request, self._chunk_tokens, adapter, self.weights.inheritance.own)
+
+    def names_of(self, prompt: Any, lora: Any) -> Names | None:
+        """Those that a request for this prompt would get now, unless it would not be cached."""
+        if self._off or not (self.weights.settled and self.weights.may_be_cached):
+            return None
+        adapter = self._adapters.expected_digest(lora) if lora else None
+        return None if lora and adapter is None else self.names(prompt, adapter)
 
     def ask(self, request: Any, local_tokens: int) -> Tracked:
         """vLLM is about to admit the request, and has `local_tokens` of it in its own cache."""

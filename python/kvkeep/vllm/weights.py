@@ -15,6 +15,7 @@ from ..adapter.code import package_of
 from ..adapter.errors import log
 from ..adapter.facts import unnamed_code, warn_of_no_caching
 from ..adapter.identity import Keyspace, Secret
+from ..adapter.inheritance import Inheritance
 from ..adapter.intercept import intercept
 from ..adapter.places import noted_places, vllm_places
 from ..adapter.state import State
@@ -43,13 +44,25 @@ def identify_weights(config: Any, model_id: str | None, executor: Any) -> Sequen
 class ServerWeights:
     """The scheduler's side. `keyspace` and `workers` are to be used only while `settled`."""
 
-    def __init__(self, config: Any, model_id: str | None, executor: Any, any_tp: bool = False) -> None:
+    def __init__(
+        self,
+        config: Any,
+        model_id: str | None,
+        executor: Any,
+        any_tp: bool = False,
+        inherit: str | Sequence[str] = (),
+        layout: object = None,
+    ) -> None:
+        """`layout` describes the objects, if they are not as the workers hold them."""
+        self.inheritance = Inheritance(inherit)
         self._ranks: int = config.parallel_config.tensor_parallel_size
         self.worker_count: int = config.parallel_config.world_size
         self.workers: dict[int, Inspection] = {}
         self._shards: dict[int, list[Keyspace]] = {}
         self._first_weights = identify_weights(config, model_id, executor)
         self.keyspace = self._first_keyspace = model_keyspace(config, self._first_weights, model_id, any_tp)
+        if layout:
+            self._first_keyspace = self._first_keyspace.narrow(layout=layout)
         #: As of the last inspection.
         self.state = State.STARTING
         self._suspect = True
@@ -96,7 +109,7 @@ class ServerWeights:
         self._awaited -= len(inspections)
         self._shards = {}
         self.workers = dict(sorted((self.workers | {new.rank: new for new in inspections}).items()))
-        workers = [([s.digest for s in it.shards], *self._describe(it.weights)) for it in self.workers.values()]
+        workers = [([s.digest for s in it.layouts], *self._describe(it.weights)) for it in self.workers.values()]
         stages = [workers[first : first + self._ranks] for first in range(0, len(workers), self._ranks)]
         is_split = all(isinstance(it.splits, list) for it in self.workers.values())
         # Where a stage's ranks are all alike, their number says nothing more.
@@ -104,7 +117,7 @@ class ServerWeights:
             keyspace = self._first_keyspace.narrow(stages=[stage[0] for stage in stages])
         else:
             keyspace = self._first_keyspace.narrow(workers=workers)
-        self.keyspace = keyspace if self.are_stable else keyspace.private()
+        self.keyspace = self.inheritance.apply(keyspace if self.are_stable else keyspace.private())
         if not self.may_be_cached:
             self.state = State.UNNAMED_CODE if self.are_stable else State.UNSTABLE_WEIGHTS
         elif self.are_private:

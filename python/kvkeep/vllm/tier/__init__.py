@@ -14,9 +14,10 @@ from vllm.distributed.kv_transfer.kv_connector.v1 import offloading_connector
 
 from ...adapter.errors import or_without_cache
 from ..engine import RELEASE
+from ..uncached import Untested
 from .options import without_kvkeep
 
-TIER_RELEASE = replace(RELEASE, engine="the offloading of vLLM", tested=("0.32.0", "0.34.0", "0.36.0"))
+TIER_RELEASE = replace(RELEASE, engine="the offloading of vLLM", tested=("0.31.0", "0.32.0", "0.34.0", "0.36.0"))
 
 
 def _real() -> Any:
@@ -37,4 +38,6 @@ class OffloadingConnector(offloading_connector.OffloadingConnector):  # type: ig
     def build_prom_metrics(cls, vllm_config: Any, *args: Any, **kwargs: Any) -> Any:
         if TIER_RELEASE.is_allowed(vllm_config.kv_transfer_config.kv_connector_extra_config) and (real := _real()):
             return real.build_prom_metrics(vllm_config, *args, **kwargs)
+        # This shows that the release is untested.
+        Untested.build_prom_metrics(vllm_config, *args, **kwargs)
         return super().build_prom_metrics(without_kvkeep(vllm_config), *args, **kwargs)

@@ -11,6 +11,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorWorkerM
 
 from ...adapter.errors import never_raises
 from ...adapter.settings import Settings
+from ...adapter.state import State
 from ..barrier import finish_method
 from ..inspector import Inspector
 from ..messages import Adapter, Report
@@ -48,11 +49,17 @@ class Checks:
         self.inspector = Inspector(config, settings.model_id, finish_method(settings), self._doubt_copies)
         self._sound: set[int] = set()
         self._doubted_to_step = 0
+        self._fault: State | None = None
 
     def begin_step(self, step: Step) -> None:
-        if step.inspect:
-            step.inspect = False
-            self.inspector.inspect(block_bytes={})
+        if step.inspect and not self._inspect():
+            self._fault = State.FAILED
+        step.inspect = False
+
+    @never_raises(False)
+    def _inspect(self) -> bool:
+        self.inspector.inspect(block_bytes={})
+        return True
 
     @never_raises(None)
     def check(self, plan: Any, jobs: Iterable[int]) -> None:
@@ -66,7 +73,7 @@ class Checks:
         ended = self._sound.intersection(theirs.completed_jobs if theirs else ())
         self._sound -= ended
         sound = list(ended) if ended and self.inspector.is_cache_intact() else []
-        ours = self.inspector.take_report()
+        ours, self._fault = self.inspector.take_report().aggregate(Report(fault=self._fault)), None
         return WorkerReport(theirs, ours, sound) if theirs or ours != Report() else None
 
     def _are_sound(self, source: Any) -> bool:

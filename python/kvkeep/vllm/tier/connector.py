@@ -10,6 +10,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 
 from ...adapter.identity import Unsupported
 from ..fallback import makes_connector, starts_connector
+from ..heads import why_not_split
 from ..identity import require_supported
 from .checks import Checks, WorkerReport
 from .guard import Guard
@@ -26,14 +27,22 @@ class OffloadingConnector(offloading_connector.OffloadingConnector):  # type: ig
         except Exception as error:
             # Such as a missing size. It would stop the start without kvkeep too.
             raise Unsupported(f"vLLM's offloading could not start: {error}") from error
+        # Only in this layout can a chunk be the same at any tensor parallelism.
+        is_canonical = with_ours.kv_transfer_config.kv_connector_extra_config.get("canonical_layout")
+        self._any_tp = bool(is_canonical) and why_not_split(vllm_config, kv_cache_config, settings) is None
         if role == KVConnectorRole.WORKER:
             self._checks = Checks(vllm_config, kv_cache_config, settings)
         else:
-            self._guard = Guard(vllm_config, kv_cache_config, settings, self.connector_scheduler)
+            self._guard = Guard(vllm_config, kv_cache_config, settings, self.connector_scheduler, self._any_tp)
 
     @classmethod
     def build_prom_metrics(cls, vllm_config: Any, *args: Any, **kwargs: Any) -> Any:
         return super().build_prom_metrics(with_tier(vllm_config), *args, **kwargs)
+
+    def shutdown(self) -> None:
+        if self.role == KVConnectorRole.SCHEDULER:
+            self._guard.close()
+        super().shutdown()
 
     # Scheduler side.
 
@@ -77,6 +86,9 @@ class OffloadingConnector(offloading_connector.OffloadingConnector):  # type: ig
         self._guard.finish(request)
         return super().request_finished_all_groups(request, block_ids)
 
+    def take_events(self) -> list[Any]:
+        return [*super().take_events(), *self._guard.take_events()]
+
     def has_pending_push_work(self) -> bool:
         return self._guard.needs_step or bool(super().has_pending_push_work())
 
@@ -88,7 +100,7 @@ class OffloadingConnector(offloading_connector.OffloadingConnector):  # type: ig
 
     @starts_connector
     def _register(self, kv_caches: dict[str, Any]) -> None:
-        self._checks.inspector.register(self._kv_cache_config, kv_caches)
+        self._checks.inspector.register(self._kv_cache_config, kv_caches, self._any_tp)
 
     def handle_preemptions(self, kv_connector_metadata: Any) -> None:
         """vLLM starts these copies before the step, which may write over their blocks."""

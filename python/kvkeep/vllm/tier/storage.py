@@ -6,6 +6,7 @@ the key of whatever enters the host cache. A chunk is saved only under that key,
 
 from __future__ import annotations
 
+import functools
 import itertools
 import time
 from collections import Counter
@@ -16,14 +17,21 @@ from typing import Any
 import numpy
 from vllm.distributed.kv_transfer.kv_connector.v1.offloading.metrics import OffloadingConnectorStats
 from vllm.v1.kv_offload import base
-from vllm.v1.kv_offload.base import LookupResult, Medium, OffloadingCounterMetadata, OffloadPolicy
+from vllm.v1.kv_offload.base import (
+    LookupResult,
+    Medium,
+    OffloadingCounterMetadata,
+    OffloadingGaugeMetadata,
+    OffloadPolicy,
+)
 from vllm.v1.kv_offload.tiering import base as tiering
 
 from ...adapter.costs import Sizes, ends_to_weigh, local_head, sizes_of
 from ...adapter.counters import SERIES, counters
 from ...adapter.errors import never_raises
+from ...adapter.state import GAUGE, LABELS, MEANING, State
 from ...adapter.store import SaveOptions, Store, hits_of
-from .prompts import Chunk, Prompt
+from .prompts import Chunk, Chunks, Prompt
 
 _LOOKUP_THREADS = 16
 _LOAD_THREADS = 16
@@ -56,29 +64,39 @@ class HostKeys:
 
 
 class KvkeepTier(tiering.SecondaryTierManager):  # type: ignore[misc]
-    """vLLM calls it from the scheduler's thread. The connector gives it its `store` and its `prompts`."""
+    """vLLM calls it from the scheduler's thread. `Guard` gives it its `store`, `state` and `prompts`."""
 
     medium = Medium.STORAGE
     store: Store
+    state: Callable[[], State]
 
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self.spec = self._offloading_spec
         #: By request id. The others are not cached.
         self.prompts: dict[str, Prompt] = {}
+        #: Those for which vLLM will ask no more saves.
+        self.ended: list[Prompt] = []
         self.host_keys = HostKeys()
+        self._shown: State | None = None
         self._lookup_threads = ThreadPoolExecutor(_LOOKUP_THREADS, "kvkeep-search")
         self._load_threads = ThreadPoolExecutor(_LOAD_THREADS, "kvkeep-load")
         self._save_threads = ThreadPoolExecutor(_SAVE_THREADS, "kvkeep-save")
         self._jobs: dict[int, Future[Any]] = {}
         self._loading: dict[int, Sizes] = {}
 
-    def start_lookup(self, prompt: Prompt, will_load: bool) -> None:
-        chains = prompt.chains()
-        prompt.found = self._lookup_threads.submit(prompt.search, self.store, chains, int(will_load))
+    def start_lookup(self, prompt: Prompt, will_load: bool, will_save: bool) -> None:
+        chains = prompt.chains(prompt.tracked.request.num_tokens)
+        prompt.found = self._lookup_threads.submit(prompt.search, self.store, chains, int(will_load), will_save)
         if not prompt.tracked.request.num_preemptions:
             group, keys = next(iter(chains.items()))
             self.store.record(keys, prompt.groups[group].chunk_tokens, self.block_size_bytes)
+
+    def count(self, chunks: Chunks, tokens: int, most_tokens: int) -> Future[int]:
+        """How many tokens a request could load. That counts as no use or miss."""
+        chains = chunks.chains(tokens)
+        search = functools.partial(chunks.search, self.store, chains, readers=0, may_move=False)
+        return self._lookup_threads.submit(lambda: chunks.resumable_tokens(search(), most_tokens))
 
     def note_rows(self, labels: Iterable[bytes], rows: Iterable[int], context: Any) -> list[_Item]:
         """They are about to be filled for this request. Returns those that have a key."""
@@ -97,7 +115,8 @@ class KvkeepTier(tiering.SecondaryTierManager):  # type: ignore[misc]
         return _Wishes(policy=OffloadPolicy.REQUEST_LEVEL)
 
     def on_request_finished(self, req_context: Any) -> None:
-        self.prompts.pop(req_context.req_id, None)
+        if prompt := self.prompts.pop(req_context.req_id, None):
+            self.ended.append(prompt)
 
     @never_raises(LookupResult.MISS)
     def lookup(self, key: bytes, req_context: Any) -> Any:
@@ -110,7 +129,7 @@ class KvkeepTier(tiering.SecondaryTierManager):  # type: ignore[misc]
             if not prompt.found.done() and time.monotonic() < prompt.began + patience:
                 return LookupResult.RETRY
             prompt.load_end = self._weigh(prompt, chunk) if prompt.found.done() else 0
-        is_hit = prompt.end_of(chunk) <= prompt.load_end and prompt.key(chunk) in prompt.found.result()
+        is_hit = prompt.end_of(chunk) <= prompt.load_end and prompt.key(chunk) in prompt.found.result().origins
         return LookupResult.HIT if is_hit else LookupResult.MISS
 
     def submit_load(self, job_metadata: Any) -> None:
@@ -138,6 +157,8 @@ class KvkeepTier(tiering.SecondaryTierManager):  # type: ignore[misc]
             return tiering.JobResult(job.job_id, saved == wanted, transfer_bytes=saved * self.block_size_bytes)
 
         self._jobs[job.job_id] = self._save_threads.submit(run)
+        if prompt := self.prompts.get(job.req_context.req_id):
+            prompt.saves.append(self._jobs[job.job_id])
 
     def get_finished_jobs(self) -> list[Any]:
         ended = [number for number, job in self._jobs.items() if job.done()]
@@ -159,12 +180,16 @@ class KvkeepTier(tiering.SecondaryTierManager):  # type: ignore[misc]
 
     @classmethod
     def build_metric_definitions(cls, extra_config: dict[str, Any]) -> dict[str, Any]:
-        return {f"vllm:kvkeep_{name}": OffloadingCounterMetadata(meaning) for name, meaning in SERIES.items()}
+        series = {f"vllm:kvkeep_{name}": OffloadingCounterMetadata(meaning) for name, meaning in SERIES.items()}
+        return series | {f"vllm:{GAUGE}": OffloadingGaugeMetadata(MEANING, LABELS)}
 
     def get_stats(self) -> Any:
-        if not (gained := counters.take()):
+        gained, earlier, self._shown = counters.take(), self._shown, self.state()
+        if not gained and self._shown is earlier:
             return None
         stats = OffloadingConnectorStats()
+        for state in State if self._shown is not earlier else ():
+            stats.set_gauge(f"vllm:{GAUGE}", int(state is self._shown), state.value)
         # vLLM shows a series only once it has been given an amount.
         for name in SERIES:
             stats.increase_counter(f"vllm:kvkeep_{name}", gained.get(name, 0))
@@ -175,16 +200,18 @@ class KvkeepTier(tiering.SecondaryTierManager):  # type: ignore[misc]
     def _weigh(self, prompt: Prompt, first_miss: Chunk) -> int:
         """Up to which token loading is quicker than recomputing. A window can't be loaded only in part."""
         group, found = prompt.groups[first_miss.group], prompt.found.result()
-        keys = list(itertools.takewhile(found.__contains__, prompt.chains()[first_miss.group][first_miss.number :]))
+        chain = prompt.chains(prompt.tracked.request.num_tokens)[first_miss.group][first_miss.number :]
+        keys = list(itertools.takewhile(found.origins.__contains__, chain))
         if not (group.is_full and keys):
             return int(prompt.tracked.request.num_tokens)
-        origins = [found[key] for key in keys]
+        origins = [found.origins[key] for key in keys]
         full = (other for other in prompt.groups.values() if other.is_full)
         size = sum(self.block_size_bytes * group.chunk_tokens // other.chunk_tokens for other in full)
         ends = ends_to_weigh(range(1, len(keys) + 1), local_head(origins))
         loads = {end * group.chunk_tokens: sizes_of(origins[:end], size) for end in ends}
         hits, queued = hits_of(keys, self.block_size_bytes, origins), sum(self._loading.values(), Counter())
-        return first_miss.number * group.chunk_tokens + (self.store.choose_load(loads, hits, queued) or 0)
+        tokens = self.store.of(found.route.source).choose_load(loads, hits, queued) or 0
+        return first_miss.number * group.chunk_tokens + tokens
 
     @never_raises(None)
     def _plan_load(self, job: Any, labels: list[bytes]) -> Callable[[], list[bytes] | None] | None:
@@ -195,13 +222,14 @@ class KvkeepTier(tiering.SecondaryTierManager):  # type: ignore[misc]
         # The windows go first, as the rest is of no use without them. Then each group's chain is read in one run.
         items.sort(key=lambda item: (prompt.groups[item[0].group].is_full, item[0]))
         keys, found = [prompt.key(chunk) for chunk, _, _ in items], prompt.found.result()
-        self._loading[job.job_id] = sizes_of([found[key] for key in keys if key in found], self.block_size_bytes)
+        origins = [found.origins[key] for key in keys if key in found.origins]
+        self._loading[job.job_id] = sizes_of(origins, self.block_size_bytes)
         tokens = max(prompt.end_of(chunk) for chunk, _, _ in items) - prompt.tracked.local_tokens
         deadline = time.monotonic() + self.store.costs.load_timeout(tokens)
 
         @never_raises(None)
         def load() -> list[bytes]:
-            count = self.store.load(keys, self._rows(items), deadline)
+            count = self.store.of(found.route.source).load(keys, self._rows(items), deadline)
             return [label for _, label, _ in items[:count]]
 
         return load
@@ -211,15 +239,17 @@ class KvkeepTier(tiering.SecondaryTierManager):  # type: ignore[misc]
         """What it returns gives how many chunks were saved, and how many the cluster lacked."""
         if not (prompt := self.prompts.get(job.req_context.req_id)):
             return None
-        chunks = (prompt.chunk_of(label, job.req_context) for label in job.keys)
-        named = (item for item in zip(chunks, job.keys, map(int, job.chunk_ids), strict=True) if item[0])
-        items: list[_Item] = sorted(it for it in named if self.host_keys.get(it[1]) == prompt.key(it[0]))  # type: ignore[arg-type,misc]
+        items: list[_Item] = sorted(
+            (chunk, label, int(row))
+            for label, row in zip(job.keys, job.chunk_ids, strict=True)
+            if (chunk := prompt.chunk_of(label, job.req_context)) and self.host_keys.get(label) == prompt.key(chunk)
+        )
         deadline = time.monotonic() + self.store.timeout
 
         @never_raises((0, len(items)))
         def save() -> tuple[int, int]:
             # After a failed load everything is offered again, which heals the store.
-            stored = {} if prompt.has_failed_load else prompt.found.result()
+            stored = {} if prompt.has_failed_load else prompt.found.result().saved
             new = [item for item in items if prompt.key(item[0]) not in stored]
             runs = itertools.groupby(enumerate(new), lambda pair: (pair[1][0].group, pair[1][0].number - pair[0]))
             return sum(self._save_run(prompt, [item for _, item in run], deadline) for _, run in runs), len(new)
@@ -233,7 +263,8 @@ class KvkeepTier(tiering.SecondaryTierManager):  # type: ignore[misc]
         is_full = prompt.groups[group].is_full
         skipped = max(0, first - 1) if is_full and not self.store.settings.keep else 0
         chain = prompt.chain(group, skipped if is_full else first, end)
-        return self.store.save(chain, self._rows(run), deadline, SaveOptions(skipped, prompt.tracked.ttl))
+        store = self.store.of(prompt.found.result().route.target)
+        return store.save(chain, self._rows(run), deadline, SaveOptions(skipped, prompt.tracked.ttl))
 
     def _rows(self, items: list[_Item]) -> list[Any]:
         rows = numpy.asarray(self._primary_kv_view)
