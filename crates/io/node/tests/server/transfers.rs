@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io,
+    io, iter,
     net::{Shutdown, TcpListener, TcpStream},
     os::unix::fs::FileExt,
     sync::mpsc,
@@ -11,7 +11,7 @@ use std::{
 
 use kvkeep_protocol::{
     Address,
-    data::{ChunkRange, DataRequest, Grant, Refusal, Write},
+    data::{ChunkRange, DataRequest, FromNode, Grant, Refusal, ToNode, Write},
     mount::{NodeMessage, NodeOrder},
     objects::CopyAt,
 };
@@ -232,4 +232,37 @@ fn a_range_of_a_block_gives_just_those_chunks_and_one_outside_it_is_refused() {
             assert_eq!(read(start, end), Err(Refusal::Malformed));
         }
     }
+}
+
+/// B1805.
+#[test]
+fn a_waiting_client_that_stops_answering_is_passed_over_until_it_answers() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut rig = Rig::open(&dir.path().join("disk"));
+    let (large, small) = (rig.put(0, 16 << 20), rig.put(20 << 20, CHUNK));
+    // Each of these holds a turn for several ticks. They are not asked, as a client of the last release is not.
+    let mut stalled = Vec::from_iter((0..80).map(|_| rig.connect()));
+    let [mut frozen, mut last] = [rig.connect(), rig.connect()];
+    let sync = |peer: &mut Peer| {
+        let id = peer.begin_range(DataRequest::Read(read_of(&small)), Some(ChunkRange { start: 0, end: 0 }));
+        let is_not_it = |message: &FromNode| *message != FromNode::Ended(id, Err(Refusal::Malformed));
+        Vec::from_iter(iter::repeat_with(|| peer.hear().unwrap().0).take_while(is_not_it))
+    };
+    frozen.send(&ToNode::Here, &[]).unwrap();
+    stalled.iter_mut().for_each(|peer| _ = ask_for(peer, &large));
+    assert!(stalled[..20].iter_mut().all(|peer| matches!(peer.hear(), Ok((FromNode::Chunk(_), _)))));
+    let id = ask_for(&mut frozen, &small);
+    assert_eq!(frozen.hear().unwrap().0, FromNode::AreYouThere);
+    assert_eq!(read(&mut last, &small), Ok(()));
+    assert!(sync(&mut frozen).iter().all(|message| *message == FromNode::AreYouThere));
+
+    frozen.send(&ToNode::Here, &[]).unwrap();
+    let chunk = loop {
+        match frozen.hear().unwrap() {
+            (FromNode::AreYouThere, _) => frozen.send(&ToNode::Here, &[]).unwrap(),
+            (FromNode::Chunk(header), chunk) if header.transfer == id => break chunk,
+            (other, _) => panic!("unexpected {other:?}"),
+        }
+    };
+    assert!(chunk == body(&small));
 }
