@@ -127,6 +127,10 @@ fn contents(status: &ClusterStatus) -> String {
     let (used, capacity) = (sum(&serving, |disk| disk.used), sum(&serving, |disk| disk.capacity));
     let (full, ratio) = (percent(used, capacity), compression(status.uncompressed, status.used));
     let mut line = format!("\n{} of {} used ({full}), compression {ratio}", size(used), size(capacity));
+    if status.extra_copies > 0 {
+        line +=
+            &format!("\nextra copies of lately read objects take {}, and give way to puts", size(status.extra_bytes));
+    }
     if let [one, more @ ..] = &status.room_by_copies[..]
         && !more.is_empty()
     {

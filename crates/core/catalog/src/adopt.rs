@@ -63,7 +63,7 @@ impl Catalog {
         changes.push(Change::Inserted { slot, hint: None });
         earlier.iter().for_each(|&earlier| self.remove(earlier, Cause::Surplus, Some(slot), changes));
         self.count_new_copy(slot);
-        self.count_extra(&{ *self.record(slot) });
+        self.count_unasked(&{ *self.record(slot) });
     }
 }
 

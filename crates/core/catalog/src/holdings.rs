@@ -66,16 +66,24 @@ impl Holdings {
         self.everywhere.count(tenant, amount, step);
         self.by_disk.entry(disk).or_default().count(tenant, amount, step);
     }
+
+    pub fn of(&self, tenant: TenantNumber) -> Amount {
+        self.everywhere.of(tenant)
+    }
+
+    pub fn of_on(&self, tenant: TenantNumber, disk: NamespaceNumber) -> Amount {
+        self.by_disk.get(&disk).map_or(Amount::NONE, |it| it.of(tenant))
+    }
 }
 
 impl Catalog {
     /// Over all of its copies.
     pub fn held_by(&self, tenant: TenantNumber) -> Amount {
-        self.holdings.everywhere.of(tenant)
+        self.holdings.of(tenant)
     }
 
     pub fn held_by_on(&self, tenant: TenantNumber, disk: NamespaceNumber) -> Amount {
-        self.holdings.by_disk.get(&disk).map_or(Amount::NONE, |it| it.of(tenant))
+        self.holdings.of_on(tenant, disk)
     }
 
     /// In no particular order.

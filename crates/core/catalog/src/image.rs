@@ -21,6 +21,7 @@ use kvkeep_protocol::{
 use crate::{
     Catalog, ClockLeads, CopyName, Doubts, Mounted, Name, Record, RunAll, Slot,
     absence::Absences,
+    extras::Extras,
     former_tenants::FormerTenants,
     groups::Groups,
     history::History,
@@ -31,7 +32,6 @@ use crate::{
     run_in_turn,
     section::{self, SECTION_PAGES},
     shortfall::Shortfall,
-    spares::Spares,
     tables::TablePages,
 };
 
@@ -105,7 +105,7 @@ pub struct Image {
     former_tenants: FormerTenants,
     levels: Levels,
     keep_time_s: u32,
-    spares: Spares,
+    extras: Extras,
     shortfall: Shortfall,
     groups: Groups,
     pub(crate) pins: Shards,
@@ -180,8 +180,8 @@ impl Image {
         Vec::from_iter(self.namespaces.iter().map(|frozen| &frozen.mounted.labels)).serialize(out)?;
         self.levels.write(out)?;
         self.keep_time_s.serialize(out)?;
-        if self.levels.snapshot_version() >= Spares::VERSION {
-            (&self.spares, &self.shortfall).serialize(out)?;
+        if self.levels.snapshot_version() >= Extras::VERSION {
+            (&self.extras, &self.shortfall).serialize(out)?;
         }
         if self.levels.snapshot_version() >= Absences::DAMAGE_VERSION {
             self.absences.write_damaged(out)?;
@@ -253,7 +253,7 @@ impl Catalog {
             former_tenants: self.former_tenants.clone(),
             levels: self.levels.clone(),
             keep_time_s: self.pins.keep_time_s,
-            spares: self.spares.clone(),
+            extras: self.extras.clone(),
             shortfall: self.shortfall.clone(),
             groups: self.groups.clone(),
             pins: self.pins.shards.clone(),

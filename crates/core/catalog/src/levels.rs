@@ -11,7 +11,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::{Catalog, Change, FIRST_LEVEL_VERSION, FORMAT_VERSION, Mounted, legacy::read_if, spares::Spares};
+use crate::{Catalog, Change, FIRST_LEVEL_VERSION, FORMAT_VERSION, Mounted, extras::Extras, legacy::read_if};
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Levels {
@@ -29,7 +29,7 @@ impl Levels {
         if self.cluster < Level::SPARES {
             FIRST_LEVEL_VERSION
         } else if self.cluster < Level::ONE_HISTORY {
-            Spares::VERSION
+            Extras::VERSION
         } else {
             FORMAT_VERSION + u8::from(cfg!(feature = "next-release") && self.cluster == Level::SUPPORTED)
         }

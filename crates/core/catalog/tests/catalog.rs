@@ -139,7 +139,7 @@ fn a_copy_beyond_those_asked_for_counts_toward_no_limit_in_a_snapshot_either() {
             (catalog.records(), catalog.counted_records(), catalog.counted_bytes(TenantNumber(0))),
             (2, 1, 4096)
         );
-        assert_eq!(Vec::from_iter(catalog.keys_with_extra_copies()), [name(1)]);
+        assert_eq!(Vec::from_iter(catalog.keys_with_surplus()), [name(1)]);
     }
 }
 
@@ -428,7 +428,7 @@ fn format_version_11_still_opens() {
     let catalog = Catalog::read(&mut &include_bytes!("fixtures/version-11.snapshot")[..], 1, run_in_turn).unwrap().0;
     let disk_bytes = catalog.kept_disk(1.into()).unwrap().disk.geometry.data.length;
     assert_eq!((catalog.level(), catalog.copies(name(1)).count()), (Level::SPARES, 2));
-    assert_eq!(Vec::from_iter(catalog.spares()), [(name(1), 3.into())]);
+    assert_eq!(Vec::from_iter(catalog.extras()), [(name(1), 3.into())]);
     assert_eq!(Vec::from_iter(catalog.forgotten_bytes()), [(None, disk_bytes)]);
 }
 
@@ -688,9 +688,9 @@ fn spares_are_logged_only_from_their_level_on_and_end_with_their_object_s_extra_
         commands.extend_from_slice(more);
         let bytes = snapshot(&after(commands.clone()));
         let (catalog, _) = Catalog::read(&mut &bytes[..], 1, run_in_turn).unwrap();
-        (bytes[0], Vec::from_iter(catalog.spares().map(|(_, disk)| disk)))
+        (bytes[0], Vec::from_iter(catalog.extras().map(|(_, disk)| disk)))
     };
-    let mark = |disk: u128| Command::Object(ObjectCommand::SetSpare { name, object, namespace: disk.into(), on: true });
+    let mark = |disk: u128| Command::Object(ObjectCommand::SetExtra { name, object, namespace: disk.into(), on: true });
     let copies = vec![CopyName { name, copy: mount::CopyId { generation: place.generation, object } }];
     let evict = |disk: u128| {
         Command::Object(ObjectCommand::Drop { namespace: disk.into(), cause: Cause::Evicted, copies: copies.clone() })

@@ -44,11 +44,24 @@ impl Tally {
 
 pub struct Model {
     tallies: Vec<[Tally; BANDS]>,
-    /// Hits for each tick of keeping, at the start of each band.
-    levels: Vec<[f32; BANDS]>,
+    levels: Levels,
     /// Blocks offered for saving, by class.
     offered: Vec<f64>,
     standings: Standings,
+}
+
+/// For each class, the hits for each tick of keeping, at the start of each band.
+#[derive(Clone)]
+pub struct Levels(Arc<Vec<[f32; BANDS]>>);
+
+impl Levels {
+    #[inline]
+    pub fn at(&self, history: History, age: u32) -> f32 {
+        let (levels, band) = (&self.0[history.class()], band(age));
+        // Without the slope, a whole band of ages would come up for eviction at once.
+        let (from, to) = (levels[band], levels[(band + 1).min(BANDS - 1)]);
+        from + (to - from) * through_band(age)
+    }
 }
 
 /// For each class, the share of offered blocks that are likelier to be read, and its own share.
@@ -72,7 +85,7 @@ impl Model {
     pub fn new() -> Self {
         let mut model = Self {
             tallies: vec![[Tally::default(); BANDS]; CLASSES],
-            levels: vec![[0.0; BANDS]; CLASSES],
+            levels: Levels(Arc::new(vec![[0.0; BANDS]; CLASSES])),
             offered: vec![0.0; CLASSES],
             standings: Standings(Arc::new([(0.0, 0.0); CLASSES])),
         };
@@ -94,10 +107,11 @@ impl Model {
 
     /// The bits of a positive float, which order as it does.
     pub fn level(&self, history: History, age: u32) -> u32 {
-        let (levels, band) = (&self.levels[history.class()], band(age));
-        // Without the slope, a whole band of ages would come up for eviction at once.
-        let (from, to) = (levels[band], levels[(band + 1).min(BANDS - 1)]);
-        (from + (to - from) * through_band(age)).to_bits()
+        self.levels.at(history, age).to_bits()
+    }
+
+    pub fn levels(&self) -> &Levels {
+        &self.levels
     }
 
     pub fn standings(&self) -> &Standings {
@@ -119,7 +133,7 @@ impl Model {
             let ratio = self.against(class, curve).rate(scale(&factors, class), CLASS_EVIDENCE);
             let hazards: [f64; BANDS] =
                 std::array::from_fn(|band| self.tallies[class][band].rate(curve[band] * ratio, CLASS_EVIDENCE));
-            self.levels[class] = hit_densities(&hazards).map(|density| density as f32);
+            Arc::make_mut(&mut self.levels.0)[class] = hit_densities(&hazards).map(|density| density as f32);
             chances.push((0..=band(horizon)).map(|band| hazards[band] * width(band)).sum::<f64>());
         }
         let mut order: Vec<_> = (0..CLASSES).collect();

@@ -15,6 +15,10 @@ pub struct Config {
     pub max_records: u64,
     /// Whether a cache that is over that limit at a promotion comes down to it only as puts arrive. True unless an operator gave it.
     pub spares_found_records: bool,
+    /// The most that extra copies may take of the disks.
+    pub extra_percent: u8,
+    /// A lookup that hits fewer bytes earns its objects no extra copies.
+    pub least_covered_bytes: u64,
     /// Copies in one page of a report.
     pub report_page: u32,
     /// How long a namespace may go unheard before it is dormant.
@@ -39,6 +43,8 @@ impl Config {
             release: Release::current(),
             max_records: 200_000_000,
             spares_found_records: false,
+            extra_percent: 20,
+            least_covered_bytes: 2 * limits::BULK_BYTES,
             report_page: limits::REPORT_PAGE as u32,
             lease: limits::LEASE,
             retention: limits::RETENTION,

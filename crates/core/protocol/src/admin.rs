@@ -190,6 +190,18 @@ pub struct ClusterStatus {
     #[wire(added)]
     #[serde(default)]
     pub noted_groups: Vec<NotedGroup>,
+    /// The extra copies, which the masters make of objects that are read.
+    #[wire(added)]
+    #[serde(default)]
+    pub extra_copies: u64,
+    /// Their part of `used`.
+    #[wire(added)]
+    #[serde(default)]
+    pub extra_bytes: u64,
+    /// The bytes that they may keep while puts evict.
+    #[wire(added)]
+    #[serde(default)]
+    pub extra_room: u64,
     #[cfg(feature = "next-release")]
     #[wire(added)]
     pub note: Option<u64>,

@@ -51,6 +51,12 @@ pub enum Guard {
     SearchWidens,
     /// Broken: a copy is dropped as surplus for one whose disk is silent.
     SurvivorsAreHeard,
+    /// Broken: extra copies may fill the disks.
+    ExtrasKeepToAFifth,
+    /// Broken: a disk evicts one tenant's objects, and keeps another's extra copies.
+    ExtrasSpareOtherTenants,
+    /// Broken: a copy that is in the log when its object is evicted stays.
+    NewCopiesFollowVictims,
     /// Broken: objects are evicted while a disk file and its copy both hold others.
     TwinsGoFirst,
     /// Broken: once a node is forgotten, the tenants that lend disks bear all of its loss.

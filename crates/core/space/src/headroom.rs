@@ -9,8 +9,8 @@ use kvkeep_protocol::Time;
 const FULL_PERMILLE: u64 = 50;
 /// The free share of a disk that eviction aims for. Less would split objects into more extents.
 const TARGET_PERMILLE: u64 = 40;
-/// How much of that spare copies may borrow. It counts as free, since a put that needs it drops them.
-const SPARE_PERMILLE: u64 = 30;
+/// How much of that extra copies may borrow. It counts as free, since a put that needs it drops them.
+const EXTRAS_PERMILLE: u64 = 30;
 /// A little under 5%, since the largest put is remembered only roughly.
 const MOST_FREE_PERMILLE: u64 = 47;
 /// The most that one chain may fill. It leaves the headroom, and as much again for uneven disks.
@@ -21,14 +21,14 @@ pub fn is_full(capacity_bytes: u64, free_bytes: u64) -> bool {
     free_bytes <= capacity_bytes / 1000 * FULL_PERMILLE
 }
 
-/// The bytes of spare copies that a full disk keeps in its headroom.
-pub fn spare_share(capacity_bytes: u64) -> u64 {
-    capacity_bytes / 1000 * SPARE_PERMILLE
+/// The bytes of extra copies that a full disk keeps in its headroom.
+pub fn extras_headroom(capacity_bytes: u64) -> u64 {
+    capacity_bytes / 1000 * EXTRAS_PERMILLE
 }
 
-/// Whether a spare copy that leaves this much free leaves puts their part of the headroom.
-pub fn leaves_room_for_puts(capacity_bytes: u64, free_bytes: u64) -> bool {
-    free_bytes >= capacity_bytes / 1000 * (TARGET_PERMILLE - SPARE_PERMILLE)
+/// Whether an extra copy that leaves this much free leaves puts their part of the headroom. An urgent one may take half of that.
+pub fn leaves_room_for_puts(capacity_bytes: u64, free_bytes: u64, is_urgent: bool) -> bool {
+    free_bytes >= capacity_bytes / 1000 * (TARGET_PERMILLE - EXTRAS_PERMILLE) / if is_urgent { 2 } else { 1 }
 }
 
 /// Whether a put that needs `more` of a full disk, index or quota must wait for those that already hold or await some, and

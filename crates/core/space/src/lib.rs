@@ -12,8 +12,8 @@ mod turns;
 
 pub use free_map::{Conflict, FreeMap};
 pub use headroom::{
-    Headroom, Stalled, allowance, exceeds_allowance, is_full, leaves_room_for_puts, longest_chain, room_for_copies,
-    spare_share,
+    Headroom, Stalled, allowance, exceeds_allowance, extras_headroom, is_full, leaves_room_for_puts, longest_chain,
+    room_for_copies,
 };
 pub use occupied::Occupied;
 pub use stripe::{Next, Stripe, WIDENING_BLOCKS, stripe_width};

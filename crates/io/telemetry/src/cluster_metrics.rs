@@ -189,6 +189,13 @@ fn describe_cluster(out: &mut Exposition, status: &ClusterStatus) {
         status.short_of_copies,
     );
     out.one("kvkeep_cluster_used_bytes", "Bytes of disk that all copies take.", status.used);
+    out.one(
+        "kvkeep_cluster_extra_copies",
+        "Copies that the masters made of objects that are read.",
+        status.extra_copies,
+    );
+    out.one("kvkeep_cluster_extra_bytes", "Their part of the used bytes.", status.extra_bytes);
+    out.one("kvkeep_cluster_extra_room_bytes", "The bytes that they may keep while puts evict.", status.extra_room);
     out.one("kvkeep_cluster_uncompressed_bytes", "The same copies' sizes before compression.", status.uncompressed);
     out.one("kvkeep_cluster_healthy", "1 if the cluster has no problem.", status.problems.is_empty().into());
     let mut problems = BTreeMap::new();

@@ -138,6 +138,9 @@ fn sum(groups: &[GroupView]) -> ClusterStatus {
         whole.objects += own.objects;
         whole.used += own.used;
         whole.uncompressed += own.uncompressed;
+        whole.extra_copies += own.extra_copies;
+        whole.extra_bytes += own.extra_bytes;
+        whole.extra_room += own.extra_room;
         whole.short_of_copies += own.short_of_copies;
         whole.settled_seats += own.settled_seats;
         whole.totals += own.totals;

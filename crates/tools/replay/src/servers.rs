@@ -13,6 +13,8 @@ pub struct Servers {
     pub failovers: u64,
     /// By the last primary.
     pub copies_made: u64,
+    /// The part of the disks that extra copies took at the end.
+    pub extra_share: f64,
     /// The most that any one running process has held.
     pub peak_node_memory: u64,
     pub peak_master_memory: u64,
@@ -29,6 +31,8 @@ impl Servers {
         Ok(Self {
             failovers: u64::from(after.epoch.0 - before.epoch.0),
             copies_made: after.totals.copied,
+            extra_share: after.extra_bytes as f64
+                / after.namespaces.iter().map(|it| it.capacity).sum::<u64>().max(1) as f64,
             peak_node_memory: peak(&cluster.nodes),
             peak_master_memory: peak(&cluster.masters),
             device_read_bytes: cluster.nodes.iter().filter_map(|node| device_read_bytes(node).ok()).sum(),

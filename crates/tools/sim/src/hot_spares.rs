@@ -51,8 +51,8 @@ pub fn run_hot_spares(seed: u64, is_lent: bool, broken: &[Guard]) -> Option<Opti
 impl World {
     fn relieved_host(&self, is_lent: bool) -> Option<HostId> {
         let catalog = &self.oracle.catalog;
-        let copies = catalog.spares().flat_map(|(name, _)| catalog.copies(name));
-        let originals = copies.filter(|&slot| !catalog.is_spare(slot) && catalog.record(slot).copies_asked() == 1);
+        let copies = catalog.extras().flat_map(|(name, _)| catalog.copies(name));
+        let originals = copies.filter(|&slot| !catalog.is_extra(slot) && catalog.record(slot).copies_asked() == 1);
         let mut disks = originals.map(|slot| &catalog.namespace(catalog.namespace_of(slot)).mounted);
         let disk = disks.find(|disk| disk.owner.is_some() == is_lent)?;
         self.live_disks().into_iter().find(|it| it.1 == disk.id).map(|it| it.0)

@@ -57,6 +57,9 @@ struct Args {
     /// Stands the hosts in racks, and strikes whole ones.
     #[arg(long)]
     racks: bool,
+    /// Gives even the smallest objects an extra copy when they are read.
+    #[arg(long)]
+    extras: bool,
     /// Rolls servers to later releases and back, and finishes the upgrades.
     #[arg(long, conflicts_with_all = ["emptied", "neighbour"])]
     upgrades: bool,
@@ -99,6 +102,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let seeds = args.replay.map_or(args.from..args.from + args.seeds, |seed| seed..seed + 1);
     let plan = |seed| {
         let plan = Plan { upgrades: args.upgrades, groups: args.groups.into(), ..Plan::from_seed(seed) };
+        let plan = if args.extras { plan.with_extras() } else { plan };
         let plan = if args.lender_first { plan.lender_first() } else { plan };
         let plan = Plan { pins_often: args.pins, keeps: args.keeps, saves_again: args.save_again, ..plan };
         let plan = Plan { encrypts: args.encrypt, copies_files: args.copy_files, ..plan };

@@ -9,6 +9,7 @@
 //! A value that a client knows to be gone may then return only if the masters have heard some of its witnesses, and
 //! each of those has gone back in time too.
 
+mod extras;
 mod fork;
 mod generations;
 mod heirs;
@@ -173,6 +174,7 @@ pub struct Oracle {
     keeps: keeps::Keeps,
     heirs: heirs::Heirs,
     hosts: hosts::Hosts,
+    extras: extras::Extras,
     sealed: privacy::Sealed,
     subtrees: subtrees::Subtrees,
     fences: generations::Fences,
@@ -204,6 +206,7 @@ impl Oracle {
             keeps: Default::default(),
             heirs: Default::default(),
             hosts: Default::default(),
+            extras: Default::default(),
             sealed: Default::default(),
             subtrees: Default::default(),
             fences: Default::default(),
@@ -402,7 +405,7 @@ impl Oracle {
                 Vec::from_iter(self.tenures.keys().map(|&name| catalog.pins().get(catalog.object_name(name)).copied()));
             let run_of = |&name| Some(catalog.table(catalog.holder(name)?)?.live_keys().collect::<Vec<_>>());
             let rest =
-                (Vec::from_iter(self.tenures.keys().map(run_of)), catalog.level(), Vec::from_iter(catalog.spares()));
+                (Vec::from_iter(self.tenures.keys().map(run_of)), catalog.level(), Vec::from_iter(catalog.extras()));
             (rest, extents, disks, pinned, catalog.tenants().to_vec(), catalog.objects())
         };
         let is_same = contents(catalog) == contents(&self.catalog);
@@ -431,13 +434,14 @@ impl Oracle {
             let mut changes = Vec::new();
             self.before(&command);
             self.note_heirs(index, &command);
-            self.note_spares(&command);
+            self.note_extras(&command);
             self.catalog.apply(index, &command, &mut changes);
             changes.iter().for_each(|change| self.follow_chains(index, change));
             changes.into_iter().for_each(|change| self.observe(&command, change));
             self.after(&command);
             self.check_pins(&command);
             self.check_hosts(index, &command);
+            self.check_extras(&command);
             self.end_keeps();
         }
         self.check_keeps();

@@ -100,6 +100,8 @@ pub struct Plan {
     pub shares_a_head: bool,
     /// With none, no host has a label. With some, a third of the faults strike a whole rack.
     pub racks: usize,
+    /// Whether even the smallest object earns an extra copy when it is read.
+    pub covers_all_reads: bool,
     /// Whether an operator rolls out releases meanwhile.
     pub upgrades: bool,
 }
@@ -149,6 +151,7 @@ impl Plan {
             encrypts: false,
             shares_a_head: false,
             racks: 0,
+            covers_all_reads: false,
             upgrades: false,
             disks_per_node: any(rng, &[1, 1, 2, 4]),
             roomy: rng.random_ratio(1, 8),
@@ -213,6 +216,11 @@ impl Plan {
             roomy: false,
             ..self.packed()
         }
+    }
+
+    /// The same, with extra copies of all that is read, and the nodes for them.
+    pub fn with_extras(self) -> Self {
+        Self { covers_all_reads: true, nodes: self.nodes + 1, disks_per_node: self.disks_per_node.min(2), ..self }
     }
 
     /// The same, with a lender that is there before the nodes, and away when they come.

@@ -92,7 +92,7 @@ impl World {
         }
         self.start(copy);
         self.run_for(SETTLED);
-        assert!(self.oracle.violation.is_some() || self.oracle.catalog.extra_records() > blocks / 4, "no twins");
+        assert!(self.oracle.violation.is_some() || self.oracle.catalog.unasked_records() > blocks / 4, "no twins");
         self.fail_over_by_chance();
         self.save_lone(busy, 0..29 * blocks / 10);
         self.expect_all(idle, 0..held);

@@ -30,7 +30,9 @@ fn a_shared_head_is_copied_while_racks_come_and_go() {
     let is_copied = |&seed: &u64| {
         let report = run(plan(seed), &[]);
         assert_eq!(report.violation, None, "seed {seed}");
-        report.reached.contains_key("master: copied a shared head to a second rack")
+        ["master: found a shared head", "oracle: an extra copy was logged"]
+            .iter()
+            .all(|it| report.reached.contains_key(it))
     };
     let copied = (0..80).into_par_iter().filter(is_copied).count();
     assert!(copied > 10, "{copied}");

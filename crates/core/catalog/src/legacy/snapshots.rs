@@ -49,7 +49,7 @@ pub(crate) fn read_preamble(input: &mut impl Read, version: u8) -> io::Result<Pr
         labels,
         levels,
         keep_time_s: 0,
-        spares: Default::default(),
+        extras: Default::default(),
         shortfall: Default::default(),
         groups: Default::default(),
         old_pins,

@@ -40,7 +40,7 @@ impl Extra {
 }
 
 impl Catalog {
-    /// The part of what is pinned on this disk that spares and stand-ins hold.
+    /// The part of what is pinned on this disk that extras and stand-ins hold.
     pub fn pinned_extra_on(&self, disk: NamespaceNumber) -> Pinned {
         self.pins.extra.by_disk.get(&disk).copied().unwrap_or_default()
     }
@@ -55,7 +55,7 @@ impl Catalog {
         self.pins.extra.guessed
     }
 
-    /// Whether this copy of a pinned object is a spare or a stand-in.
+    /// Whether this copy of a pinned object is an extra or a stand-in.
     pub fn is_pinned_extra(&self, slot: Slot) -> bool {
         self.as_extra(slot).is_some()
     }

@@ -126,7 +126,7 @@ impl Master {
                 _ => {}
             }
         }
-        let (mut changes, last_nonce) = (mem::take(&mut self.changes), catalog.nonce());
+        let mut changes = mem::take(&mut self.changes);
         catalog.apply(position, command, &mut changes);
         self.deputies.observe(catalog, position, command, &changes);
         for change in &changes {
@@ -156,10 +156,9 @@ impl Master {
                     self.record_limit.start_from_what_is_there(&mut self.config, catalog);
                     self.ranking.leads.renew(now);
                     self.succession.promoted(self.time.latest_unix_s);
-                    let spares = self.briefed.as_ref().and_then(|it| it.take_spares(last_nonce)).unwrap_or_default();
                     let Self { time, config, ranking, out, .. } = self;
                     let cx = &mut Context { now, unix_s: time.unix_s, time: *time, config, catalog, ranking, out };
-                    self.role = Role::Primary(Box::new(Primary::new(cx, secret, spares)));
+                    self.role = Role::Primary(Box::new(Primary::new(cx, secret)));
                     self.news = true;
                 }
                 (&Change::Inserted { slot, .. }, Role::Primary(primary)) => primary.inserted(catalog, slot),

@@ -1,6 +1,6 @@
 //! Copying objects between nodes. One rule serves repair and draining: an object should have as many lasting copies as
-//! were asked for, in as many racks. [`relief`] and [`heads`] ask for more than those, [`kept`] and [`evening`] move some,
-//! and [`gate`] finds room for them all. [`audits`] finds the objects to check, and [`jobs`] says whose turn it is.
+//! were asked for, in as many racks. [`extras`] and [`relief`] add more than those, [`kept`] and [`rebalancing`] move some,
+//! and [`gate`] finds room for them all. [`audits`] finds the objects to check, [`jobs`] says whose turn it is, and [`orders`] sees each through.
 //!
 //! Invariant: a copy is dropped only while enough others are readable, or the one that replaces it, and the state machine checks that again.
 //!
@@ -9,58 +9,47 @@
 //! When the hidden one returns, the surplus is dropped before anything is evicted.
 
 mod audits;
-mod evening;
+pub(super) mod extras;
 mod found;
 mod gate;
-mod heads;
 mod jobs;
 pub(super) mod kept;
 mod moves;
+mod orders;
+mod rebalancing;
 pub(super) mod relief;
 mod relocating;
 mod sources;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     time::Duration,
 };
 
-use kvkeep_catalog::{
-    Absence, Catalog, Cause, Command, CopyName, Name, NamespaceNumber, ObjectCommand, Removal, Slot, Verdict, run_name,
-};
-use kvkeep_namespace::{Hold, Namespaces, Proposed};
-use kvkeep_protocol::{
-    ConnectionId, Few, Level, NamespaceId, Time,
-    admin::Problem,
-    limits::MAX_COPIES,
-    mount::{CopyId, NodeOrder},
-    objects::{CopyAt, NoRoom},
-    probe,
-};
+use kvkeep_catalog::{Absence, Catalog, Cause, Command, CopyName, Name, NamespaceNumber, ObjectCommand, Removal, Slot};
+use kvkeep_namespace::Namespaces;
+use kvkeep_protocol::{NamespaceId, Time, admin::Problem, objects::NoRoom, probe};
 
-pub(super) use self::gate::Parts;
 use self::{
     audits::{Audits, Urgency},
-    evening::Evening,
+    extras::Extras,
     found::{Found, cannot_open, count_racks, disk_of},
-    gate::{Admitted, Gate, NotAdmitted, admit_spare},
-    heads::Heads,
-    jobs::{Jobs, Reason},
+    gate::{Gate, NotAdmitted},
+    jobs::{Jobs, Queue, Reason},
     kept::KeptCopies,
     moves::Moves,
-    sources::{SLOW_FAILURE, Sources, cannot_fetch},
+    orders::Plan,
+    rebalancing::Rebalancing,
+    sources::Sources,
 };
+pub(super) use self::{gate::Parts, orders::CopyOutcome};
 use super::room::{
-    eviction::{Charge, Evictions, count_hosts},
-    grants::allocate,
-    loads::DiskLoad,
+    eviction::{Charge, Evictions},
     reservations::{Reservation, Reservations},
 };
 use crate::{context::Context, job::Filter};
 
-/// Bounds the primary's memory. Each disk's load sets how many it sheds.
-const CONCURRENT_SPARES: usize = 16_384;
 /// A node answers each order, and gives up on a silent source by itself. So a copy may take any time, unless its disk has
 /// written nothing for this long.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(30);
@@ -81,40 +70,16 @@ struct Failure {
     why: String,
 }
 
-/// A node's answer to an order.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum CopyOutcome {
-    Durable,
-    /// It may have been written in part.
-    Failed,
-    NotBegun,
-}
-
-/// A copy that a node has been ordered to make.
-struct Ordered {
-    hold: Hold,
-    bytes: u64,
-    /// The order or its answer may be lost with this connection.
-    link: ConnectionId,
-    room: Admitted,
-    last_progress: Time,
-    began: Time,
-    /// Empty for a move within a disk.
-    sources: Few<NamespaceId>,
-}
-
+#[derive(Default)]
 pub(super) struct Copies {
     gate: Gate,
-    heads: Heads,
+    pub extras: Extras,
     /// The latest object that was found with copies in one rack, for want of another.
     lacks_rack: Option<Name>,
-    ordered: BTreeMap<Name, Ordered>,
-    /// Made, and waiting for the log's verdict.
-    in_log: BTreeMap<Name, (Proposed, Admitted)>,
     jobs: Jobs,
     moves: Moves,
     pub kept: KeptCopies,
-    evening: Evening,
+    rebalancing: Rebalancing,
     sources: Sources,
     unchecked: VecDeque<Name>,
     audits: Audits,
@@ -139,30 +104,7 @@ pub(super) struct Copies {
 
 impl Copies {
     pub fn new(now: Time) -> Self {
-        Self {
-            gate: Gate::default(),
-            heads: Heads::default(),
-            lacks_rack: None,
-            ordered: BTreeMap::new(),
-            in_log: BTreeMap::new(),
-            jobs: Jobs::default(),
-            moves: Moves::default(),
-            kept: KeptCopies::default(),
-            evening: Evening::default(),
-            sources: Sources::default(),
-            unchecked: VecDeque::new(),
-            audits: Audits::default(),
-            lacking: BTreeSet::new(),
-            failed: BTreeSet::new(),
-            awaits_disks_since: None,
-            untrimmed: Vec::new(),
-            trim_due: false,
-            full_audit_due: false,
-            is_retry_early: false,
-            last_retry: now,
-            failure: None,
-            hostless: BTreeMap::new(),
-        }
+        Self { last_retry: now, ..Self::default() }
     }
 
     pub fn check(&mut self, name: Name) {
@@ -177,7 +119,7 @@ impl Copies {
 
     pub fn next_audit(&mut self, catalog: &Catalog) -> Option<(NamespaceId, Filter)> {
         self.audits.next(catalog, |urgency| match urgency {
-            Urgency::Lost => self.unchecked.len() + self.jobs.queued(Reason::Repair) < MAX_QUEUED,
+            Urgency::Lost => self.unchecked.len() + self.jobs.queued(Queue::Repairs) < MAX_QUEUED,
             Urgency::Draining => self.jobs.all_queued() < MAX_QUEUED,
             Urgency::Routine => self.unchecked.is_empty() && self.jobs.all_queued() < MAX_QUEUED,
         })
@@ -187,11 +129,11 @@ impl Copies {
     pub fn audited(&mut self, catalog: &Catalog, disk: NamespaceId, found: Vec<CopyName>) {
         let Some(number) = catalog.namespace_number(disk).filter(|_| !found.is_empty()) else { return };
         let names = found.into_iter().map(|it| it.name);
-        self.jobs.clear_queue(Reason::Drain(number));
+        self.jobs.clear_queue(Queue::Drain(number));
         if self.audits.is_lost(number) {
             names.rev().for_each(|name| self.unchecked.push_front(name));
         } else if catalog.namespace(number).mounted.draining {
-            self.jobs.queue(Reason::Drain(number)).extend(names);
+            self.jobs.waiting_in(Queue::Drain(number)).extend(names);
         } else {
             self.unchecked.extend(names);
         }
@@ -230,8 +172,9 @@ impl Copies {
         let (Some(key), Some(home)) = (put.save.hint.parent, put.homes(catalog).next()) else { return };
         let parent = Name { key, ..name };
         let stored = catalog.copies(parent).map(|slot| catalog.namespace_of(slot));
-        for parents_home in stored.chain(reservations.get(parent).into_iter().flat_map(|it| it.homes(catalog))) {
-            self.heads.follows(cx, catalog.object_name(parent), parents_home, home);
+        let mut parents = stored.chain(reservations.get(parent).into_iter().flat_map(|it| it.homes(catalog)));
+        if parents.any(|it| catalog.namespace(it).mounted.rack() != catalog.namespace(home).mounted.rack()) {
+            self.extras.forked(catalog.object_name(parent));
         }
     }
 
@@ -244,7 +187,8 @@ impl Copies {
 
     pub fn take_census(&mut self, cx: &Context, namespaces: &Namespaces) {
         self.sources.take_census(cx.now, cx.catalog);
-        self.full_audit_due |= self.evening.take_census(cx, namespaces);
+        self.extras.take_census(cx);
+        self.full_audit_due |= self.rebalancing.take_census(cx, namespaces);
         // It stood for any others, which an audit will find.
         if self.lacks_rack.is_some() && self.lack_of_racks(cx.catalog, namespaces).is_none() {
             (self.lacks_rack, self.full_audit_due) = (None, true);
@@ -283,42 +227,20 @@ impl Copies {
 
     /// A copy under way counted once with one that is now gone for good, so puts must leave it that one's part of the limits.
     fn charge_stand_in(&mut self, evictions: &mut Evictions, name: Name, charge: Charge) {
-        let ordered = self.ordered.get_mut(&name).map(|ordered| &mut ordered.room);
-        if let Some(room) = ordered.or(self.in_log.get_mut(&name).map(|(_, room)| room))
-            && room.charge == Charge::NONE
-            && self.jobs.reason(name) != Some(Reason::Holes)
+        if let Some(job) = self.jobs.get_mut(name)
+            && job.room.charge == Charge::NONE
+            && job.reason != Reason::Defragment
         {
-            room.charge = charge;
+            job.room.charge = charge;
             evictions.charge(charge);
         }
     }
 
     pub fn review(&mut self, cx: &mut Context, parts: &mut Parts) {
         let now = cx.now;
-        let is_stalled = |ordered: &Ordered| now - ordered.last_progress >= LONGEST_STANDSTILL;
-        let is_over = |&name: &Name, ordered: &mut Ordered| {
-            let Some(home) = ordered.hold.home(cx.catalog) else { return true };
-            if parts.placement.loads.is_being_written(home) {
-                ordered.last_progress = now;
-                self.kept.progressed(now, name);
-            }
-            is_stalled(ordered) || parts.namespaces[home].silent || parts.namespaces[home].link != Some(ordered.link)
-        };
-        let failed: Vec<_> = self.ordered.extract_if(.., is_over).collect();
-        for (name, ordered) in failed {
-            if self.end_in_vain(now, name) {
-                self.check(name);
-                if is_stalled(&ordered) {
-                    let disk = ordered.hold.namespace();
-                    self.failed(now, format!("disk {disk} takes orders to copy, and writes nothing"));
-                    self.failure.iter_mut().for_each(|failure| failure.since = ordered.last_progress);
-                }
-            }
-            ordered.cancel(parts);
-        }
+        self.review_orders(cx, parts);
         self.kept.review(now);
-        // So a head is copied from its first block on, and waits for no audit.
-        self.heads.review(cx, parts.evictions).into_iter().for_each(|name| self.unchecked.push_front(name));
+        self.extras.review(cx, parts);
         self.failure.take_if(|failure| now - failure.latest > 3 * RETRY_GAP);
         self.hostless.retain(|_, &mut found| now - found <= 2 * RETRY_GAP);
         self.awaits_disks_since.take_if(|_| !self.jobs.has_postponed() && self.failure.is_none());
@@ -336,7 +258,7 @@ impl Copies {
         self.unchecked.extend(mem::take(&mut self.failed));
         for (number, _) in catalog.namespaces().filter(|(_, it)| it.mounted.draining) {
             // Some of its objects may wait for a repair or a trial, and would be queued twice.
-            if [Reason::Drain(number), Reason::Repair, Reason::Trial].iter().all(|&it| self.jobs.queued(it) == 0) {
+            if [Queue::Drain(number), Queue::Repairs, Queue::Trials].iter().all(|&it| self.jobs.queued(it) == 0) {
                 self.audits.add(number);
             }
         }
@@ -348,18 +270,15 @@ impl Copies {
         }
     }
 
-    /// Goes over some objects with extra copies, after a disk has come back, and drops what is surplus.
+    /// Goes over some objects with more copies than they asked for, after a disk has come back, and drops what is surplus.
     pub fn trim(&mut self, cx: &mut Context, parts: &mut Parts) {
         if self.untrimmed.is_empty() && mem::take(&mut self.trim_due) {
-            self.untrimmed.extend(cx.catalog.keys_with_extra_copies());
+            self.untrimmed.extend(cx.catalog.keys_with_surplus());
         }
         for name in self.untrimmed.split_off(self.untrimmed.len().saturating_sub(CHECKS_PER_FLUSH)) {
             let Some(record) = cx.catalog.holder(name) else { continue };
             parts.evictions.list_twins(cx.catalog, name);
-            if !parts.evictions.has_spare(name) {
-                let found = Found::of(cx.catalog, parts.namespaces, name);
-                found.drop_surplus(cx, parts, name, record.copies_asked());
-            }
+            Found::of(cx.catalog, parts.namespaces, name).drop_surplus(cx, parts, record.copies_asked());
         }
     }
 
@@ -367,7 +286,7 @@ impl Copies {
     pub fn flush(&mut self, cx: &mut Context, parts: &mut Parts) {
         if !cx.out.is_backed_up() {
             self.serve_keeps(cx, parts);
-            self.even_out(cx, parts);
+            self.rebalance(cx, parts);
         }
         for turn in 0..CHECKS_PER_FLUSH {
             if cx.out.is_backed_up() {
@@ -377,23 +296,20 @@ impl Copies {
             let next = self.unchecked.pop_front_if(|_| turn % 2 == 1);
             let next = next.or_else(|| self.gate.next_paid(cx)).or_else(|| self.jobs.next());
             let Some(name) = next.or_else(|| self.unchecked.pop_front()) else { break };
-            match self.jobs.reason(name) {
-                // It is checked when its copy ends, which from now on holds for a spare too.
-                Some(Reason::Spare(_)) => self.jobs.begin(name, Reason::Rack),
-                Some(_) => {}
+            match self.jobs.get_mut(name) {
+                Some(job) => job.is_check_due = true,
                 None => self.check_now(cx, parts, name),
             }
+        }
+        if !cx.out.is_backed_up() {
+            self.start_extras(cx, parts);
         }
     }
 
     fn check_now(&mut self, cx: &mut Context, parts: &mut Parts, name: Name) {
         probe::reached("master: checked an object's copies");
-        let mut settled = self.settle(cx, parts, name);
-        if settled.is_ok() && self.heads.wants(name) && !self.is_being_copied(name) {
-            settled = self.copy_head(cx, parts, name).map_err(|why| (Reason::Rack, why));
-        }
+        let settled = self.settle(cx, parts, name);
         if !matches!(settled, Err((_, NotAdmitted::RoomIsComing | NotAdmitted::AwaitsPlace))) {
-            self.heads.forget(name);
             match settled {
                 Err((_, NotAdmitted::OverBudget)) => self.kept.ask_again(cx.now, name),
                 Err((_, NotAdmitted::DisksAreAway)) if self.kept.awaits_disks(cx, name) => {}
@@ -401,19 +317,19 @@ impl Copies {
                 _ => {}
             }
         }
-        let Err((reason, why)) = settled else { return };
+        let Err((queue, why)) = settled else { return };
         let why = match why {
             NotAdmitted::AwaitsPlace => {
-                let is_pinned = reason == Reason::Repair && cx.catalog.pins().get(name).is_some();
-                let (goes_first, queue) = (is_pinned || self.kept.is_wanted(name), self.jobs.queue(reason));
-                return if goes_first { queue.push_front(name) } else { queue.push_back(name) };
+                let is_pinned = queue == Queue::Repairs && cx.catalog.pins().get(name).is_some();
+                let (goes_first, waiting) = (is_pinned || self.kept.is_wanted(name), self.jobs.waiting_in(queue));
+                return if goes_first { waiting.push_front(name) } else { waiting.push_back(name) };
             }
             NotAdmitted::DisksAreAway if cx.now - *self.awaits_disks_since.get_or_insert(cx.now) > RETRY_GAP => {
                 let since = self.awaits_disks_since.unwrap_or(cx.now);
                 self.failure.get_or_insert(Failure { since, latest: since, why: String::new() });
                 "the disks that could take the object are away, behind, or unreachable for clients".into()
             }
-            NotAdmitted::RoomIsComing | NotAdmitted::DisksAreAway => return self.jobs.postpone(name, reason),
+            NotAdmitted::RoomIsComing | NotAdmitted::DisksAreAway => return self.jobs.postpone(name, queue),
             NotAdmitted::TooFewHosts(draining) => {
                 self.hostless.extend(draining.into_iter().map(|disk| (disk, cx.now)));
                 NoRoom::TooFewHosts.to_string()
@@ -422,13 +338,13 @@ impl Copies {
             NotAdmitted::OverBudget => gate::OVER_BUDGET.into(),
             NotAdmitted::Stuck(why) => why,
         };
-        self.try_again_later(name, reason);
+        self.try_again_later(name, queue);
         self.failed(cx.now, why);
     }
 
-    fn try_again_later(&mut self, name: Name, reason: Reason) {
-        match reason {
-            Reason::Drain(_) => {}
+    fn try_again_later(&mut self, name: Name, queue: Queue) {
+        match queue {
+            Queue::Drain(_) => {}
             _ if self.failed.len() < MAX_UNCHECKED => _ = self.failed.insert(name),
             _ => self.full_audit_due = true,
         }
@@ -479,7 +395,7 @@ impl Copies {
     }
 
     /// Drops the key's surplus copies, and starts one that it lacks.
-    fn settle(&mut self, cx: &mut Context, parts: &mut Parts, name: Name) -> Result<(), (Reason, NotAdmitted)> {
+    fn settle(&mut self, cx: &mut Context, parts: &mut Parts, name: Name) -> Result<(), (Queue, NotAdmitted)> {
         let catalog = cx.catalog;
         let Some(record) = catalog.holder(name) else {
             self.needs_no_copy(name);
@@ -491,13 +407,18 @@ impl Copies {
             found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
             return Ok(());
         }
-        // Spares go by themselves, once nobody reads them.
-        let others = catalog.copies(name).filter(|&slot| !parts.evictions.is_spare(name, catalog.namespace_of(slot)));
-        if others.count() != record.copies_asked() || !catalog.copies(name).all(|slot| catalog.is_in_service(slot)) {
-            found.drop_surplus(cx, parts, name, record.copies_asked());
+        let asked = catalog.copies(name).filter(|&slot| !catalog.is_extra(slot));
+        if asked.count() != record.copies_asked() || !catalog.copies(name).all(|slot| catalog.is_in_service(slot)) {
+            found.drop_surplus(cx, parts, record.copies_asked());
+        }
+        // A drain drops an extra, or leaves it in the original's place.
+        if !found.draining.is_empty() && catalog.copies(name).any(|slot| catalog.is_extra(slot)) {
+            self.extras.renew(name);
         }
         let is_short = found.lasting.len() + found.leaving < record.copies_asked() && !catalog.is_dead(record);
         let reason = match found.draining.first() {
+            _ if is_short && self.kept.is_wanted(name) => Reason::Keep,
+            None if is_short && gate::may_get_its_copy_back(cx, name) => Reason::StandIn,
             _ if is_short => Reason::Repair,
             Some(&slot) => Reason::Drain(catalog.namespace_of(slot)),
             None => Reason::Rack,
@@ -508,12 +429,7 @@ impl Copies {
         } else if self.lacking.len() < MAX_QUEUED {
             self.lacking.insert(name);
         }
-        let must_move = found.drains_second_rack(cx, parts, name);
-        if must_move && !parts.has_another_rack(cx, name, &found) {
-            let why = if self.jobs.has_place(reason) { NotAdmitted::DisksAreAway } else { NotAdmitted::AwaitsPlace };
-            return Err((reason, why));
-        }
-        let mut is_whole = found.lasting.len() >= record.copies_asked() && !must_move;
+        let mut is_whole = found.lasting.len() >= record.copies_asked();
         if is_whole && found.racks(catalog) < record.copies_asked() {
             is_whole = !parts.has_another_rack(cx, name, &found);
             if is_whole {
@@ -523,7 +439,7 @@ impl Copies {
             }
         }
         if is_whole || catalog.is_dead(record) {
-            self.evening.consider(catalog, name, &found);
+            self.rebalancing.consider(catalog, name, &found);
             self.kept.consider(catalog, name, &found);
             self.gate.forget(name);
             return Ok(());
@@ -531,252 +447,36 @@ impl Copies {
         if found.sources.is_empty() {
             return Ok(());
         }
+        let queue = reason.rules().queue;
         if awaits_witnesses(catalog, name) {
-            return Err((reason, NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into())));
+            return Err((queue, NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into())));
         }
-        let is_trial = self.sources.is_trial(cx.now, catalog, &found).map_err(|why| (reason, why))?;
-        let reason = if is_trial { Reason::Trial } else { reason };
-        if !self.jobs.has_place(reason) {
-            return Err((reason, NotAdmitted::AwaitsPlace));
+        let is_trial = self.sources.is_trial(cx.now, catalog, &found).map_err(|why| (queue, why))?;
+        let queue = if is_trial { Queue::Trials } else { queue };
+        if !self.jobs.has_place(queue) {
+            return Err((queue, NotAdmitted::AwaitsPlace));
         }
-        let room = match self.gate.admit(cx, parts, name, &found, self.kept.is_wanted(name), 0.0) {
+        let room = match self.gate.admit(cx, parts, name, &found, reason, 0.0) {
             Err(NotAdmitted::TooLarge)
                 if !record.is_pinned() && fits_no_staying_disk(catalog, name, record.footprint()) =>
             {
                 if cx.ranking.is_away() {
-                    return Err((reason, NotAdmitted::RoomIsComing));
+                    return Err((queue, NotAdmitted::RoomIsComing));
                 }
                 found.draining.into_iter().for_each(|slot| parts.evictions.evict(cx, slot));
                 return Ok(());
             }
-            admitted => admitted.map_err(|why| (reason, why))?,
+            admitted => admitted.map_err(|why| (queue, why))?,
         };
         self.awaits_disks_since = None;
-        if !self.order(cx, parts, (name, reason), found.sources, room) {
-            self.try_again_later(name, reason);
+        if !self.order(cx, parts, Plan { name, reason, queue, sources: found.sources, room }) {
+            self.try_again_later(name, queue);
         }
         Ok(())
-    }
-
-    /// Starts a shared head's copy in a second rack. Nobody asked for it, so one that can't be made is no problem.
-    fn copy_head(&mut self, cx: &mut Context, parts: &mut Parts, name: Name) -> Result<(), NotAdmitted> {
-        let found = Found::of(cx.catalog, parts.namespaces, name);
-        if found.racks(cx.catalog) > 1 {
-            found.lasting.iter().for_each(|&home| parts.evictions.keep_spare(cx, name, home));
-            return Ok(());
-        }
-        let can_be_copied = cx.catalog.live_holder(name).is_some_and(|record| record.copies_asked() == 1)
-            && !found.sources.is_empty()
-            && !self.sources.are_failing(&found)
-            && !awaits_witnesses(cx.catalog, name);
-        if can_be_copied && parts.has_another_rack(cx, name, &found) {
-            if !self.jobs.has_place(Reason::Rack) {
-                return Err(NotAdmitted::AwaitsPlace);
-            }
-            match self.gate.admit(cx, parts, name, &found, false, 0.0) {
-                Ok(room) => {
-                    probe::reached("master: copied a shared head to a second rack");
-                    self.order(cx, parts, (name, Reason::Rack), found.sources, room);
-                }
-                Err(NotAdmitted::RoomIsComing) => return Err(NotAdmitted::RoomIsComing),
-                Err(_) => {}
-            }
-        }
-        Ok(())
-    }
-
-    /// Starts one more copy of an object on `source`, if a disk that `has_time` has free room for it.
-    pub fn add_spare(
-        &mut self,
-        cx: &mut Context,
-        parts: &mut Parts,
-        name: Name,
-        source: NamespaceNumber,
-        has_time: impl Fn(DiskLoad) -> bool,
-    ) {
-        let Some(record) = cx.catalog.live_holder(name) else { return };
-        let found = Found::of(cx.catalog, parts.namespaces, name);
-        // An object that lacks a copy is for repair to mend.
-        let is_wanted = !found.sources.is_empty()
-            && found.lasting.len() >= record.copies_asked()
-            && cx.catalog.copies(name).count() < MAX_COPIES;
-        let is_allowed = self.jobs.len() < CONCURRENT_SPARES
-            && !self.is_being_copied(name)
-            && !cx.out.is_backed_up()
-            && !cx.catalog.doubts().concern_all()
-            && !awaits_witnesses(cx.catalog, name);
-        if is_wanted
-            && is_allowed
-            && let Some(room) = admit_spare(cx, parts, name, &found, has_time)
-            && self.order(cx, parts, (name, Reason::Spare(source)), found.sources, room)
-        {
-            probe::reached("master: a saturated disk shed an object");
-        }
-    }
-
-    pub fn disks_being_relieved(&self) -> BTreeSet<NamespaceNumber> {
-        self.jobs
-            .active_reasons()
-            .filter_map(|it| if let Reason::Spare(disk) = it { Some(disk) } else { None })
-            .collect()
-    }
-
-    /// Tells the node that has the room to fetch the object. Says whether it could be told.
-    fn order(
-        &mut self,
-        cx: &mut Context,
-        parts: &mut Parts,
-        (name, reason): (Name, Reason),
-        sources: Vec<CopyAt>,
-        room: Admitted,
-    ) -> bool {
-        let Some(link) = parts.namespaces[room.home].link else { return false };
-        let record = cx.catalog.holder(name).expect("it has sources");
-        let (tenant, blocks, bytes) = (name.tenant, cx.catalog.blocks_of(record), record.footprint());
-        let (hold, grant) = allocate(parts.namespaces, cx.catalog, room.home, name, &blocks, bytes);
-        let disks = Few::from_iter(sources.iter().map(|it| it.namespace));
-        if disks.iter().all(|&disk| self.sources.is_failing(disk)) {
-            disks.iter().for_each(|&disk| self.sources.doubt(cx.now, disk));
-        }
-        cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, blocks, sources, grant });
-        parts.placement.spend(cx.now, room.home, bytes);
-        parts.evictions.charge(room.charge);
-        self.jobs.begin(name, reason);
-        self.ordered
-            .insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now, began: cx.now, sources: disks });
-        true
-    }
-
-    /// A node has made a copy, or failed to.
-    pub fn copied(
-        &mut self,
-        cx: &mut Context,
-        parts: &mut Parts,
-        home: NamespaceNumber,
-        name: Name,
-        copy: CopyId,
-        outcome: CopyOutcome,
-    ) {
-        let name = Some(Name { key: run_name(copy.object), ..name })
-            .filter(|run| self.ordered.get(run).is_some_and(|it| it.hold.copy_id() == copy))
-            .unwrap_or(name);
-        let Entry::Occupied(entry) = self.ordered.entry(name) else { return };
-        if entry.get().hold.home(cx.catalog) != Some(home) || entry.get().hold.copy_id() != copy {
-            return;
-        }
-        let ordered = entry.remove();
-        if outcome == CopyOutcome::NotBegun {
-            parts.placement.refund(cx.now, home, ordered.bytes);
-        }
-        if outcome != CopyOutcome::Durable {
-            let slow = if cx.now - ordered.began >= SLOW_FAILURE { &ordered.sources[..] } else { &[] };
-            // Silence explains a failure, and is noticed anyway.
-            let is_heard =
-                |disk: &&_| cx.catalog.namespace_number(**disk).is_some_and(|it| !parts.namespaces[it].silent);
-            slow.iter().filter(is_heard).for_each(|&disk| self.sources.doubt(cx.now, disk));
-            self.not_made(cx.now, name, ordered.sources.first().copied().filter(|&it| self.sources.is_failing(it)));
-            return ordered.cancel(parts);
-        }
-        // The node fetched from the first that answered, which may be any that is not doubted.
-        if ordered.sources.iter().all(|&disk| self.sources.is_doubted(cx.catalog, disk)) {
-            ordered.sources.iter().for_each(|&disk| self.is_retry_early |= self.sources.clear(disk));
-        }
-        let reason = self.jobs.reason(name).expect("an order has a reason");
-        let replaced = match reason.relocates() {
-            true => cx.catalog.copies(name).find(|&it| Some(cx.catalog.namespace_of(it)) == ordered.room.stands_in_for),
-            false => ordered.room.replaces(cx.catalog, parts.evictions, name),
-        };
-        // The key may hold a later object by now.
-        let replaced = replaced.filter(|&slot| cx.catalog.record(slot).object == copy.object);
-        let (proposed, place) = ordered.hold.propose();
-        self.in_log.insert(name, (proposed, ordered.room));
-        let (object, namespace, entry) = (copy.object, place.namespace, cx.out.open_entry());
-        let made = match reason == Reason::Holes {
-            true => ObjectCommand::MoveCopy { name, object, place },
-            false => ObjectCommand::AddCopy { name, object, place },
-        };
-        Command::Object(made).append_to(entry);
-        // In the same entry, so that no failover parts them.
-        if matches!(reason, Reason::Spare(_)) && cx.catalog.level() >= Level::SPARES {
-            Command::Object(ObjectCommand::SetSpare { name, object, namespace, on: true }).append_to(entry);
-        }
-        // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
-        if let Some(slot) = replaced {
-            propose_drop(cx, slot, Cause::MovedTo(cx.catalog.namespace(home).mounted.id));
-        } else if let Some(slot) =
-            draining_copy(cx.catalog, name, home).filter(|_| has_its_hosts(cx.catalog, name, home))
-        {
-            probe::reached("master: dropped a surplus copy");
-            propose_drop(cx, slot, Cause::Surplus);
-        }
-    }
-
-    /// The log's verdict on a copy.
-    pub fn stored(&mut self, cx: &mut Context, parts: &mut Parts, verdict: &Verdict) {
-        let name = verdict.name;
-        let (proposed, room) = self.in_log.remove(&name).expect("a copy is kept until its verdict");
-        parts.namespaces.settle(proposed, verdict);
-        parts.evictions.refund(room.charge);
-        if !verdict.accepted {
-            return self.not_made(cx.now, name, None);
-        }
-        probe::reached("master: made a further copy");
-        cx.out.totals.copied += 1;
-        let reason = self.jobs.end(name).expect("a copy has a reason");
-        if reason == Reason::Evening {
-            self.evening.moved();
-        }
-        if cx.catalog.holder(name).is_some_and(|it| it.is_pinned() && cx.catalog.has_extra_copies(it)) {
-            parts.placement.count_reserve_again();
-        }
-        self.kept.made(cx.now, name);
-        room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
-        // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
-        if matches!(reason, Reason::Spare(_)) && draining_copy(cx.catalog, name, room.home).is_none() {
-            cx.catalog.holder(name).into_iter().for_each(|record| parts.evictions.made_spare(name, room.home, record));
-        } else {
-            let was_move = reason == Reason::Holes || reason.relocates();
-            self.failure.iter_mut().filter(|_| !was_move).for_each(|failure| failure.since = cx.now);
-            self.unchecked.push_front(name);
-        }
-    }
-
-    /// Says whether the object needed that copy.
-    fn end_in_vain(&mut self, now: Time, name: Name) -> bool {
-        let reason = self.jobs.end(name).expect("a copy has a reason");
-        match reason {
-            Reason::Evening => self.evening.rest(now),
-            Reason::ToNode => self.kept.move_again(now, name),
-            _ => self.kept.was_not_repaired(now, name),
-        }
-        let is_move = reason == Reason::Holes || reason.relocates();
-        if is_move {
-            self.check(name);
-        }
-        !is_move && !matches!(reason, Reason::Spare(_))
-    }
-
-    fn not_made(&mut self, now: Time, name: Name, source: Option<NamespaceId>) {
-        self.heads.forget(name);
-        if let Some(reason) = self.jobs.reason(name)
-            && self.end_in_vain(now, name)
-        {
-            self.try_again_later(name, reason);
-            self.failed(now, cannot_fetch(source));
-            self.hostless.clear();
-            self.is_retry_early = true;
-        }
     }
 
     fn is_being_copied(&self, name: Name) -> bool {
-        self.jobs.reason(name).is_some()
-    }
-}
-
-impl Ordered {
-    fn cancel(self, parts: &mut Parts) {
-        parts.namespaces.cancel(self.hold);
-        parts.evictions.refund(self.room.charge);
+        self.jobs.get(name).is_some()
     }
 }
 
@@ -788,18 +488,6 @@ fn awaits_witnesses(catalog: &Catalog, name: Name) -> bool {
 fn shares_a_rack(catalog: &Catalog, name: Name) -> bool {
     let labelled = || catalog.copies(name).map(|slot| disk_of(catalog, slot)).filter(|disk| disk.rack().is_some());
     count_racks(labelled()) < labelled().count()
-}
-
-/// Whether the object is in service on as many hosts as it asked for, once it has a copy on `new`. The log counts only copies.
-fn has_its_hosts(catalog: &Catalog, name: Name, new: NamespaceNumber) -> bool {
-    let homes = catalog.copies(name).filter(|&slot| catalog.is_in_service(slot)).map(|slot| catalog.namespace_of(slot));
-    catalog.holder(name).is_some_and(|record| count_hosts(catalog, homes.chain([new])) >= record.copies_asked())
-}
-
-/// One in the rack of `near`, if there is one. Any other may still give the object a rack.
-fn draining_copy(catalog: &Catalog, name: Name, near: NamespaceNumber) -> Option<Slot> {
-    let draining = catalog.copies(name).filter(|&slot| disk_of(catalog, slot).draining);
-    draining.min_by_key(|&slot| disk_of(catalog, slot).rack() != catalog.namespace(near).mounted.rack())
 }
 
 fn propose_drop(cx: &mut Context, slot: Slot, cause: Cause) {

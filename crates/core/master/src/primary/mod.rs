@@ -51,7 +51,7 @@ pub(crate) use self::{pinning::keep_limits, room::placement::room_by_copies};
 use crate::{
     context::Context,
     secrets::derive_word,
-    serve::briefing::{Briefer, Briefing, KnownSpares},
+    serve::briefing::{Briefer, Briefing},
     serve::lookups::{Hits, Source},
 };
 
@@ -92,10 +92,8 @@ pub(crate) struct Primary {
 }
 
 impl Primary {
-    pub fn new(cx: &mut Context, secret: [u8; 32], spares: KnownSpares) -> Self {
+    pub fn new(cx: &mut Context, secret: [u8; 32]) -> Self {
         let (now, catalog, hash_seed) = (cx.now, cx.catalog, derive_word(&secret, "maps"));
-        let mut evictions = Evictions::new(hash_seed);
-        evictions.take_over_spares(catalog, spares);
         let mut primary = Self {
             reads: Reads::default(),
             namespaces: Namespaces::quarantine_all(now, catalog),
@@ -107,7 +105,7 @@ impl Primary {
             declined: Declined::new(hash_seed),
             admission: Admission::default(),
             reservations: Reservations::new(hash_seed),
-            evictions,
+            evictions: Evictions::new(hash_seed),
             pins: Pins::default(),
             copies: Copies::new(now),
             relief: Relief::default(),
@@ -159,13 +157,7 @@ impl Primary {
         if !is_tick && !self.briefer.has_news(&directory) {
             return None;
         }
-        self.briefer.next(
-            now,
-            catalog,
-            directory,
-            self.reservations.saving.take_changes(),
-            self.evictions.take_news_of_spares(catalog),
-        )
+        self.briefer.next(now, catalog, directory, self.reservations.saving.take_changes())
     }
 
     /// Tells the eviction policy what lookups have hit.
@@ -173,7 +165,9 @@ impl Primary {
         for (tenant, chain) in hits.chains() {
             cx.ranking.used(tenant, chain);
             self.pins.read(cx, &mut self.reservations, tenant, chain);
+            self.copies.extras.read(cx, tenant, chain);
         }
+        cx.ranking.misses.hit(hits.blocks);
         hits.missed.iter().for_each(|missed| cx.ranking.misses.missed(cx.catalog, missed));
     }
 

@@ -1,16 +1,15 @@
 //! What the primary tells the standbys beside the log, so that they answer lookups as it would: which disks are open or
-//! silent, and which keys have a put under way. At the first level it also tells which copies are spares, for whichever of them leads next.
+//! silent, and which keys have a put under way.
 //!
 //! A briefing may be lost or late. That can only hide a record for a moment, since a standby takes a mount for
 //! quarantined until it hears otherwise, and only the log can end a mount or an epoch. A standby that lags gets none,
 //! and answers no lookup until it has caught up and been briefed again.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use kvkeep_catalog::{Catalog, Name};
+use kvkeep_catalog::Catalog;
 use kvkeep_namespace::{Directory, DirectoryCopy, Listing};
 use kvkeep_protocol::{KeyDigest, NamespaceId, TenantId, Time, wire::Wire};
-use parking_lot::Mutex;
 
 use crate::serve::saving::{Saving, SavingChanges};
 
@@ -25,19 +24,17 @@ pub struct Briefing {
     is_whole: bool,
     disks: Vec<Listing>,
     saving: SavingChanges,
+    /// Only 0.5.0 fills or reads it.
     #[wire(added)]
     spares: Vec<Spared>,
 }
 
-/// An object, and all the disks that now hold spares of it.
 #[derive(Clone, Debug, Wire)]
-pub(crate) struct Spared {
-    pub tenant: TenantId,
-    pub key: KeyDigest,
-    pub disks: Vec<NamespaceId>,
+struct Spared {
+    tenant: TenantId,
+    key: KeyDigest,
+    disks: Vec<NamespaceId>,
 }
-
-pub(crate) type KnownSpares = BTreeMap<Name, Vec<NamespaceId>>;
 
 /// The primary's side.
 #[derive(Default)]
@@ -60,7 +57,6 @@ impl Briefer {
         catalog: &Catalog,
         directory: Arc<Directory>,
         saving: SavingChanges,
-        spares: Vec<Spared>,
     ) -> Option<Briefing> {
         let mut disks = Vec::new();
         if self.has_news(&directory) {
@@ -73,11 +69,11 @@ impl Briefer {
         if is_whole {
             self.next_whole = now + WHOLE_EVERY;
             disks.clone_from(&self.listed);
-        } else if disks.is_empty() && saving.is_empty() && spares.is_empty() {
+        } else if disks.is_empty() && saving.is_empty() {
             return None;
         }
         self.number += 1;
-        Some(Briefing { nonce: catalog.mark().nonce, number: self.number, is_whole, disks, saving, spares })
+        Some(Briefing { nonce: catalog.mark().nonce, number: self.number, is_whole, disks, saving, spares: Vec::new() })
     }
 }
 
@@ -87,26 +83,12 @@ pub(crate) struct Briefed {
     number: u64,
     pub directory: Arc<DirectoryCopy>,
     pub saving: Saving,
-    /// Shared, since lookups clone all of this and never read these.
-    spares: Arc<Mutex<KnownSpares>>,
-}
-
-impl Briefed {
-    /// If it was briefed by the primary that was promoted with this nonce.
-    pub fn take_spares(&self, nonce: u64) -> Option<KnownSpares> {
-        (self.directory.nonce() == nonce).then(|| mem::take(&mut *self.spares.lock()))
-    }
 }
 
 impl Briefing {
     pub(crate) fn add_to(self, briefed: &mut Option<Briefed>) {
         if self.is_whole && briefed.as_ref().is_none_or(|known| known.directory.nonce() != self.nonce) {
-            *briefed = Some(Briefed {
-                number: 0,
-                directory: Arc::default(),
-                saving: self.saving.start_copy(),
-                spares: Arc::default(),
-            });
+            *briefed = Some(Briefed { number: 0, directory: Arc::default(), saving: self.saving.start_copy() });
         }
         let is_of_this_primary = |known: &&mut Briefed| self.is_whole || known.directory.nonce() == self.nonce;
         let Some(known) = briefed.as_mut().filter(is_of_this_primary).filter(|known| known.number < self.number) else {
@@ -118,14 +100,9 @@ impl Briefing {
         if !self.disks.is_empty() {
             Arc::make_mut(&mut known.directory).update(self.disks);
         }
-        // The end of some put or spare may have been in a briefing that was lost.
+        // The end of some put may have been in a briefing that was lost.
         if known.number + 1 != self.number {
-            (known.saving, known.spares) = (self.saving.start_copy(), Arc::default());
-        }
-        let mut spares = known.spares.lock();
-        for Spared { tenant, key, disks } in self.spares {
-            let name = Name { tenant, key };
-            _ = if disks.is_empty() { spares.remove(&name) } else { spares.insert(name, disks) };
+            known.saving = self.saving.start_copy();
         }
         known.saving.copy(&self.saving);
         known.number = self.number;

@@ -201,6 +201,9 @@ impl Master {
             noted_groups: noted_groups(catalog),
             saturated: Vec::new(),
             short_of_copies: primary.map_or(0, |primary| primary.count_short_of_copies()),
+            extra_copies: catalog.all_extras().extents,
+            extra_bytes: catalog.all_extras().bytes,
+            extra_room: primary.map_or(0, |primary| primary.extra_room(catalog)),
             room_by_copies: room_by_copies(catalog, self.time.unix_s),
             #[cfg(feature = "next-release")]
             note: catalog.note(),

@@ -1,8 +1,8 @@
 //! Spares, repairs and drains cost no saved object without need.
 
 mod departed;
-mod evening;
 mod hosts;
+mod rebalancing;
 mod sources;
 mod surplus;
 mod turns;
@@ -172,16 +172,15 @@ fn a_lowered_quota_is_kept_though_its_tenant_has_spares() {
 
 #[test]
 fn a_full_disk_gives_up_its_spares_before_any_object() {
-    let mut stage = Stage::with_nodes(1);
+    let mut stage = Stage::with_nodes(0);
+    // Extras may take a fifth of both disks.
+    stage.add_disk(0.into(), 4 * BLOCKS * 4096, 1000);
     (0..60).for_each(|key| _ = stage.put(key));
     stage.add_node(1.into());
     read_hard(&mut stage, 0..60);
     assert_eq!(stage.namespace(1).objects, 60);
-    for key in 60..110 {
-        let put = Reserve { avoid: vec![0.into()], ..stage.wanted(key, SMALL) };
-        stage.save(CLIENT, &put);
-    }
-    assert_eq!((stage.hits(0..110), evicted(&stage)), (110, 0));
+    (60..300).for_each(|key| _ = stage.put(key));
+    assert_eq!((stage.hits(0..300), evicted(&stage)), (300, 0));
 }
 
 #[test]

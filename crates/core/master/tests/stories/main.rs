@@ -6,6 +6,7 @@ mod clocks;
 mod copies;
 mod crowd;
 mod eviction;
+mod extras;
 mod fair_turns;
 mod group;
 mod keeps;

@@ -1,8 +1,8 @@
 //! What a rack's loss costs, and what a cluster does whose racks are few, unequal or relabelled.
 
 mod drains;
+mod extras;
 mod reports;
-mod spares;
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -236,7 +236,7 @@ fn a_shared_heads_copy_outlives_a_failover_and_being_unread_and_counts_toward_no
 }
 
 #[test]
-fn a_shared_head_is_copied_again_while_its_rack_is_away_and_keeps_two_copies_after() {
+fn a_shared_head_is_copied_again_while_its_rack_is_away() {
     let mut stage = fleet(&even(4, 8), ROOMY);
     let key = converse(&mut stage, 0..10, 1, 1)[0].key(0);
     let first = disks_of(&mut stage, key)[0];
@@ -246,7 +246,7 @@ fn a_shared_head_is_copied_again_while_its_rack_is_away_and_keeps_two_copies_aft
     converse(&mut stage, 10..20, 1, 1);
     assert_eq!(spread(&mut stage, key), (2, 2));
     bring_back(&mut stage, rack);
-    assert_eq!(spread(&mut stage, key), (2, 2));
+    assert_eq!((spread(&mut stage, key).0, stage.master.status().extra_copies), (3, 2 * u64::from(HEAD)));
 }
 
 #[test]
@@ -295,11 +295,9 @@ fn a_spare_goes_to_another_rack_and_never_takes_the_objects_place() {
     stage.pass_ms(2000);
     assert!(!hot.is_empty() && hot.iter().all(|&key| disks_of(&mut stage, key).contains(&5.into())));
     stage.node(0).most_read.clear();
-    for &key in &hot {
-        let link = stage.node(5).link;
-        stage.send(link, ToMaster::Node(5.into(), NodeMessage::Unread(vec![(tenant(), key.into())])));
-        assert_eq!(spread(&mut stage, key).1, 1);
-    }
+    stage.take_back_extras();
+    assert!(stage.master.status().extra_copies <= 60 / 8);
+    assert!(hot.iter().all(|&key| disks_of(&mut stage, key).contains(&0.into())));
 }
 
 #[test]

@@ -1,11 +1,6 @@
-//! Saturated disks shed their most-read objects, and spare copies go again.
+//! Saturated disks shed their most-read objects.
 
-use kvkeep_protocol::{
-    control::ToMaster,
-    mount::{Load, NodeMessage},
-    objects::*,
-    *,
-};
+use kvkeep_protocol::{mount::Load, objects::*};
 
 use crate::stage::*;
 
@@ -30,13 +25,6 @@ fn homes(stage: &mut Stage, key: u128) -> Vec<u128> {
     homes
 }
 
-fn say_unread(stage: &mut Stage, disk: u128, key: u128) {
-    let message = ToMaster::Node(disk.into(), NodeMessage::Unread(vec![(tenant(), key.into())]));
-    let link = stage.node(disk).link;
-    stage.master.receive(Time(stage.now), link, message);
-    stage.settle();
-}
-
 #[test]
 fn a_hot_object_gains_copies_while_its_disk_is_saturated_and_gives_them_back() {
     let mut stage = one_object(4, 100);
@@ -48,8 +36,7 @@ fn a_hot_object_gains_copies_while_its_disk_is_saturated_and_gives_them_back() {
     assert_eq!(homes(&mut stage, 0), [0, 1, 2, 3]);
     set_loads(&mut stage, &[0; 4]);
     stage.pass_ms(10_000);
-    (1..4).for_each(|disk| say_unread(&mut stage, disk, 0));
-    say_unread(&mut stage, 0, 0);
+    stage.take_back_extras();
     assert_eq!(homes(&mut stage, 0), [0]);
 }
 
@@ -67,15 +54,13 @@ fn a_copy_goes_only_to_a_node_that_has_time_for_it() {
 }
 
 #[test]
-fn what_is_seldom_read_moves_only_after_a_lasting_imbalance() {
+fn what_is_seldom_read_is_copied_only_after_a_lasting_imbalance() {
     let mut stage = one_object(2, 1);
     set_loads(&mut stage, &[200, 0]);
     stage.pass_ms(1500);
     assert_eq!(homes(&mut stage, 0), [0]);
     stage.pass_ms(2000);
     assert_eq!(homes(&mut stage, 0), [0, 1]);
-    say_unread(&mut stage, 1, 0);
-    assert_eq!(homes(&mut stage, 0), [1]);
 }
 
 #[test]
@@ -86,7 +71,7 @@ fn an_object_never_moves_to_a_lent_disk() {
     set_loads(&mut stage, &[200, 0]);
     stage.pass_ms(3000);
     assert_eq!(homes(&mut stage, 0), [0, 1]);
-    say_unread(&mut stage, 1, 0);
+    stage.take_back_extras();
     assert_eq!(homes(&mut stage, 0), [0]);
 }
 
@@ -174,7 +159,7 @@ fn a_put_that_needs_the_headroom_takes_it_from_the_spares() {
 
 /// B1744.
 #[test]
-fn a_spare_that_its_node_will_not_report_again_goes_once_the_original_can_be_read() {
+fn an_extra_whose_room_is_wanted_goes_once_the_original_can_be_read() {
     for (restarts, is_original_away) in [(true, false), (true, true), (false, true)] {
         let mut stage = one_object(3, 100);
         set_loads(&mut stage, &[200, 0, 200]);
@@ -184,11 +169,9 @@ fn a_spare_that_its_node_will_not_report_again_goes_once_the_original_can_be_rea
         assert_eq!(homes(&mut stage, 0), [0, 1]);
         stage.set_beating(&[0.into()], !is_original_away);
         if restarts {
-            stage.restart_node(1.into())
-        } else {
-            say_unread(&mut stage, 1, 0)
+            stage.restart_node(1.into());
         }
-        stage.pass_ms(1000);
+        stage.take_back_extras();
         assert_eq!(homes(&mut stage, 0), [u128::from(is_original_away)]);
         stage.set_beating(&[0.into()], true);
         assert_eq!(homes(&mut stage, 0), [0]);

@@ -714,6 +714,6 @@ fn a_restored_file_keeps_its_spare_of_an_object_that_is_on_a_lent_disk() {
             stage.save(CLIENT, &put);
         }
         assert_eq!(stage.homes(0).contains(&restored.into()), is_kept);
-        assert_eq!(stage.master.catalog().spares().count(), usize::from(is_kept));
+        assert_eq!(stage.master.catalog().extras().count(), usize::from(is_kept));
     }
 }

@@ -79,7 +79,8 @@ fn full_disks_stay_full_and_right_through_faults() {
         set_quota(&mut crowd, other_tenant(), DISK_BYTES);
         churn(&mut crowd, 600, 40, 32_000, |crowd| {
             let catalog = crowd.stage.master.catalog();
-            assert!(catalog.tenant(catalog.tenant_number(other_tenant()).unwrap()).used <= DISK_BYTES);
+            assert!(catalog.counted_bytes(catalog.tenant_number(other_tenant()).unwrap()) <= DISK_BYTES);
+            assert!(catalog.held_by(catalog.tenant_number(other_tenant()).unwrap()).bytes <= DISK_BYTES / 8 * 9);
         });
         // Each disk reserves room for another's pinned copies.
         let room = crowd.stage.master.status().room_by_copies[0] / 3;

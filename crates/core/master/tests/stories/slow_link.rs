@@ -1,6 +1,6 @@
 //! A primary with two standbys, one of them behind a link that is slower than the log.
 
-mod spares;
+mod extras;
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 

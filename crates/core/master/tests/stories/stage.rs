@@ -548,6 +548,13 @@ impl Stage {
         keys.filter(|&key| matches!(self.find(key), Found::Hit(_))).count()
     }
 
+    /// Has a quota take the room of all but a few extra copies, and of no object.
+    pub fn take_back_extras(&mut self) {
+        let used = self.master.status().tenants.iter().find(|it| it.id == tenant()).unwrap().used;
+        self.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(used) });
+        self.pass_ms(1000);
+    }
+
     pub fn namespace(&self, id: u128) -> NamespaceStatus {
         self.master.status().namespaces.into_iter().find(|namespace| namespace.id == id.into()).unwrap()
     }

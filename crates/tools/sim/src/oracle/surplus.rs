@@ -15,14 +15,14 @@ pub(super) struct Surplus {
     /// By nonce and index, the disks that were silent both before and after the flush that proposed an entry.
     silent: BTreeMap<(u64, u64), BTreeSet<NamespaceId>>,
     /// Those that the command being applied names.
-    spares: BTreeSet<Slot>,
+    extras: BTreeSet<Slot>,
 }
 
 impl Oracle {
     pub fn primary_flushed(&mut self, master: &Master, is_any_host_down: bool) {
         let Some(end) = master.consensus().log_end().map(|it| it.index()) else { return };
         let (nonce, mut silent) = (master.catalog().nonce(), BTreeSet::new());
-        if is_any_host_down && master.catalog().extra_records() > 0 {
+        if is_any_host_down && master.catalog().unasked_records() > 0 {
             silent.extend(master.status().namespaces.iter().filter(|it| it.silent).map(|it| it.id));
         }
         let Some((began, before)) = self.surplus.latest.insert(nonce, (end, silent.clone())) else { return };
@@ -31,10 +31,10 @@ impl Oracle {
         }
     }
 
-    pub(super) fn note_spares(&mut self, command: &Command) {
+    pub(super) fn note_extras(&mut self, command: &Command) {
         if let Command::Object(ObjectCommand::Drop { cause: Cause::MovedTo(_), copies, .. }) = command {
             let slots = copies.iter().flat_map(|it| self.catalog.copies(it.name));
-            self.surplus.spares = slots.filter(|&slot| self.catalog.is_spare(slot)).collect();
+            self.surplus.extras = slots.filter(|&slot| self.catalog.is_extra(slot)).collect();
         }
     }
 
@@ -48,13 +48,13 @@ impl Oracle {
         {
             return false;
         }
-        // A lent disk leaves with its worker, so it stands in only for a node's spare of what was put there.
+        // A lent disk leaves with its worker, so it stands in only for a node's extra of what was put there.
         if self.is_lent(home) || left().any(|disk| !self.is_lent(disk)) {
             return true;
         }
         probe::reached("oracle: a node's last copy went for a lent one");
-        let is_spare = self.surplus.spares.contains(&gone.slot) || self.catalog.level() < Level::SPARES;
-        is_spare
+        let is_extra = self.surplus.extras.contains(&gone.slot) || self.catalog.level() < Level::SPARES;
+        is_extra
             && matches!(gone.cause, Cause::MovedTo(disk) if self.put_on.contains(&(object, disk)))
             && self.was_put_only_on_lent_disks(object)
             && !gone.record.is_pinned()

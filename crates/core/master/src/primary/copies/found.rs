@@ -7,7 +7,10 @@ use kvkeep_namespace::{Namespace, Namespaces, Visibility};
 use kvkeep_protocol::{Few, mount::Health, objects::CopyAt};
 
 use super::Parts;
-use crate::{context::Context, primary::room::eviction::was_copied_with_its_file};
+use crate::{
+    context::Context,
+    primary::room::eviction::{count_hosts, was_copied_with_its_file},
+};
 
 /// An object's copies.
 #[derive(Default)]
@@ -72,11 +75,11 @@ impl Found {
             let has_same_host = |&other: &_| catalog.namespace(other).mounted.disk.host == mounted.disk.host;
             let takes_a_nodes_place =
                 !is_node && found.is_on_a_node && !lasts_on_a_node && found.lasting.len() + 1 >= record.copies_asked();
-            // Once a copy is lost for good, nothing tells a lent spare from a copy that the put placed there.
-            let may_be_spare =
+            // Once a copy is lost for good, nothing tells a lent extra from a copy that the put placed there.
+            let may_be_extra =
                 || record.has_lost_copy() && on_nodes > 0 && has_node_hosts(catalog, record.copies_asked());
-            let is_lent_spare = !is_node && (on_nodes >= record.copies_asked() || may_be_spare());
-            if !is_out && !takes_a_nodes_place && !is_lent_spare && !found.lasting.iter().any(has_same_host) {
+            let is_lent_extra = !is_node && (on_nodes >= record.copies_asked() || may_be_extra());
+            if !is_out && !takes_a_nodes_place && !is_lent_extra && !found.lasting.iter().any(has_same_host) {
                 found.lasting.push(home);
                 lasts_on_a_node |= is_node;
             }
@@ -99,40 +102,17 @@ impl Found {
         count_racks(self.lasting.iter().map(|&disk| &catalog.namespace(disk).mounted))
     }
 
-    /// Whether a draining copy, and no spare, is all that gives a sole one its second rack, and a disk outside the first can take it, or soon may.
-    pub fn drains_second_rack(&self, cx: &Context, parts: &mut Parts, name: Name) -> bool {
-        let catalog = cx.catalog;
-        let (Some(&leaving), Some(&first)) = (self.draining.first(), self.lasting.first()) else { return false };
-        let is_elsewhere = |disk: &Mounted| disk.failure_domain() != catalog.namespace(first).mounted.failure_domain();
-        let adds_rack = |slot: &Slot| {
-            is_elsewhere(disk_of(catalog, *slot))
-                && !parts.evictions.is_victim(*slot)
-                && !parts.evictions.is_spare(name, catalog.namespace_of(*slot))
-        };
-        let may_open = |(number, namespace): (_, &Namespace)| {
-            let disk = &catalog.namespace(number).mounted;
-            let takes_copies = disk.owner.is_none() && !disk.is_witness_only() && !disk.is_dormant() && !disk.draining;
-            takes_copies
-                && is_elsewhere(disk)
-                && (namespace.silent || namespace.health != Health::Good || namespace.serving().is_none())
-                && !matches!(namespace.health, Health::ReadOnly | Health::Failed)
-        };
-        catalog.record(leaving).copies_asked() == 1
-            && catalog.is_live(leaving)
-            && self.racks(catalog) == 1
-            && self.draining.iter().any(adds_rack)
-            && parts.has_racks(cx)
-            && (parts.has_another_rack(cx, name, self) || parts.namespaces.iter().any(may_open))
-    }
-
-    /// If `required` readable copies are on different hosts, drops the other readable ones, and any that is draining or unreadable.
-    /// Those that stay are in as many racks as can be, and a sole copy keeps one in a [second rack](super::heads).
+    /// If `required` readable copies are on different hosts, drops the other readable ones but for extras, and any that is draining
+    /// or unreadable. Those that stay are in as many racks as can be, and include an extra only if the others are too few.
     /// An adopted copy takes the place of no readable one, which may be all that is left once a restore is undone.
-    pub fn drop_surplus(&self, cx: &mut Context, parts: &mut Parts, name: Name, required: usize) {
-        let draining = if self.drains_second_rack(cx, parts, name) { &[][..] } else { &self.draining };
+    pub fn drop_surplus(&self, cx: &mut Context, parts: &mut Parts, required: usize) {
         let (catalog, has_racks) = (cx.catalog, parts.has_racks(cx));
         let (evictions, reach) = (&mut *parts.evictions, &parts.placement.reachability);
         let mut others = Vec::from_iter(self.readable.iter().copied().filter(|slot| !self.draining.contains(slot)));
+        let asked = others.iter().filter(|&&slot| !catalog.is_extra(slot));
+        if count_hosts(catalog, asked.map(|&slot| catalog.namespace_of(slot))) >= required {
+            others.retain(|&slot| !catalog.is_extra(slot));
+        }
         let adds_rack = |kept: &[Slot], slot| {
             let rack = |slot| disk_of(catalog, slot).failure_domain();
             has_racks && kept.iter().all(|&other| rack(other) != rack(slot))
@@ -140,7 +120,7 @@ impl Found {
         let drawbacks = |kept: &[Slot], slot| {
             let (home, disk) = (catalog.namespace_of(slot), disk_of(catalog, slot));
             let fullness = catalog.namespace(home).usage.bytes / (disk.disk.geometry.data.length / 1000).max(1);
-            let by_racks = (!adds_rack(kept, slot), has_racks && evictions.is_spare(catalog.name_of(slot), home));
+            let by_racks = (!adds_rack(kept, slot), catalog.is_extra(slot));
             // A pin's lent copy takes back its place, for which the nodes' bound was never asked.
             let record = catalog.record(slot);
             let is_lent_due = kept.is_empty() && required > 1 && record.is_pinned() && !record.has_lost_copy();
@@ -158,21 +138,22 @@ impl Found {
         while let Some(best) = (0..others.len()).min_by_key(|&at| drawbacks(&kept, others[at])) {
             let slot = others.remove(best);
             let has_same_host = |&other: &_| disk_of(catalog, other).disk.host == disk_of(catalog, slot).disk.host;
-            let is_wanted = kept.len() < required || kept.len() == 1 && adds_rack(&kept, slot);
-            if is_wanted && !kept.iter().any(has_same_host) { kept.push(slot) } else { surplus.push(slot) }
+            if kept.len() < required && !kept.iter().any(has_same_host) {
+                kept.push(slot);
+            } else if !catalog.is_extra(slot) {
+                surplus.push(slot);
+            }
         }
         if kept.iter().any(|&slot| catalog.record(slot).is_adopted()) {
             surplus.clear();
         }
         surplus.retain(|&slot| !kept.iter().any(|&other| was_copied_with_its_file(catalog, slot, other)));
-        // Each lent copy leaves with its own worker. Only the disk that took a spare can always tell, and it does once that is unread.
+        // Each lent copy leaves with its own worker.
         let is_lent = |slot| disk_of(catalog, slot).owner.is_some();
         if required == 1 && kept.iter().all(|&slot| is_lent(slot)) {
-            surplus.retain(|&slot| {
-                catalog.record(slot).is_adopted() || evictions.is_spare(name, catalog.namespace_of(slot))
-            });
+            surplus.retain(|&slot| catalog.record(slot).is_adopted());
         }
-        let surplus = [draining, &self.unreadable, &surplus].concat();
+        let surplus = [&self.draining[..], &self.unreadable, &surplus].concat();
         surplus.into_iter().for_each(|slot| _ = evictions.drop_surplus(cx, slot, |other| kept.contains(&other)));
     }
 }

@@ -14,7 +14,7 @@ use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::Time;
 
 use super::{
-    CHECKS_PER_FLUSH, Copies, LONGEST_STANDSTILL, MAX_UNCHECKED, Parts, RETRY_GAP, Reason,
+    CHECKS_PER_FLUSH, Copies, LONGEST_STANDSTILL, MAX_UNCHECKED, Parts, Queue, RETRY_GAP, Reason,
     found::{Found, disk_of},
     gate::{NotAdmitted, is_kept},
 };
@@ -235,7 +235,7 @@ impl Copies {
     pub(super) fn serve_keeps(&mut self, cx: &mut Context, parts: &mut Parts) {
         self.kept.unchecked.drain(..).rev().for_each(|name| self.unchecked.push_front(name));
         for _ in 0..CHECKS_PER_FLUSH.min(self.kept.unmoved.len() + self.kept.unhurried.len()) {
-            let under_way = self.jobs.count(Reason::ToNode) + self.kept.postponed.len();
+            let under_way = self.jobs.count(Queue::ToNodes) + self.kept.postponed.len();
             let Some(name) = (under_way < CONCURRENT_MOVES).then(|| self.kept.next_move(under_way)).flatten() else {
                 break;
             };

@@ -12,9 +12,9 @@ use std::{
 
 use kvkeep_catalog::{Catalog, CopyName, NamespaceNumber, Slot};
 use kvkeep_namespace::Serving;
-use kvkeep_protocol::{ConnectionId, Time, limits::MAX_EXTENTS, mount::NodeOrder, probe};
+use kvkeep_protocol::{ConnectionId, Time, limits::MAX_EXTENTS, probe};
 
-use super::{Copies, Ordered, Parts, Reason, gate::Admitted};
+use super::{Copies, Parts, Plan, Reason, gate::Admitted};
 use crate::{
     context::Context,
     primary::room::{
@@ -155,20 +155,14 @@ impl Copies {
     fn order_move(&mut self, cx: &mut Context, parts: &mut Parts, slot: Slot) -> bool {
         let catalog = cx.catalog;
         let (record, name, home) = (catalog.record(slot), catalog.name_of(slot), catalog.namespace_of(slot));
-        let (tenant, blocks, bytes) = (name.tenant, cx.catalog.blocks_of(record), record.footprint());
-        let link = parts.namespaces[home].link.expect("it is writable");
         let serving = parts.namespaces.serving(home).expect("it is writable");
-        let Some((hold, grant)) = serving.allocate(catalog, name, &blocks, bytes) else { return false };
+        let Some(granted) = serving.allocate(catalog, name, &catalog.blocks_of(record), record.footprint()) else {
+            return false;
+        };
         probe::reached("master: moved an object within its disk");
-        let sources = vec![serving.locate(record)];
-        cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, blocks, sources, grant });
-        parts.placement.spend(cx.now, home, bytes);
         let room = Admitted { home, charge: Charge::NONE, debt: None, stands_in_for: None };
-        self.ordered.insert(
-            name,
-            Ordered { hold, link, room, bytes, last_progress: cx.now, began: cx.now, sources: Default::default() },
-        );
-        self.jobs.begin(name, Reason::Holes);
+        let plan = Plan::new(name, Reason::Defragment, vec![serving.locate(record)], room);
+        self.send_order(cx, parts, plan, granted);
         true
     }
 }

@@ -1,23 +1,18 @@
 //! A disk that is saturated by reads sheds its most-read objects to disks that are less busy.
 //!
-//! Shedding makes a **spare** copy, and readers then choose between the copies by how long each would make them wait.
-//! A spare goes again when nobody reads it. If the first disk is still saturated by then, its copy goes instead, and so the
-//! object has moved.
+//! Shedding makes an [extra](super::extras) copy, and readers then choose between the copies by how long each would make them wait.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Slot};
-use kvkeep_namespace::{Namespaces, Visibility};
+use kvkeep_catalog::{Name, NamespaceNumber};
+use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     KeyDigest, TenantId, Time,
     limits::{HEARTBEAT, MAX_BATCH},
     mount::NodeOrder,
 };
 
-use super::{
-    Copies, Parts,
-    found::{count_racks, disk_of},
-};
+use super::{Copies, Parts, jobs::Queue};
 use crate::{
     context::Context,
     primary::room::loads::{DiskLoad, Loads, SATURATED},
@@ -29,7 +24,7 @@ const WORTHWHILE_READS: u16 = 4;
 /// A disk with less load than this has time for copies that may never pay.
 const IDLE: f64 = 1.0 / 3.0;
 /// While one disk can't keep up and another is idle, an object needs one read fewer for each such period. A burst or a
-/// single long load so moves nothing, and a lasting imbalance moves whatever is read.
+/// single long load so copies nothing, and a lasting imbalance copies whatever is read.
 const PATIENCE: Duration = Duration::from_millis(600);
 /// A disk copies twice the part of its reads by which it exceeds the mean, since a copy takes only half of an object's.
 const PERCENT_PER_EXCESS: f64 = 200.0;
@@ -61,7 +56,6 @@ impl Relief {
         let is_any_idle = readings.iter().any(|&reading| reading < IDLE);
 
         let overloaded_before = std::mem::take(&mut self.overloaded);
-        let still_copying = copies.disks_being_relieved();
         for (number, namespace) in namespaces.iter() {
             let reading = loads.of(number).reading;
             let Some(link) = namespace.link.filter(|_| reading >= SATURATED && reading > self.mean) else { continue };
@@ -71,7 +65,7 @@ impl Relief {
                 self.overloaded.insert(number, since);
                 least_reads = least_reads.saturating_sub((cx.now - since).div_duration_f64(PATIENCE) as u16);
             }
-            if !still_copying.contains(&number) {
+            if copies.jobs.count(Queue::Relief(number)) == 0 {
                 let percent = (PERCENT_PER_EXCESS * (reading - self.mean)).min(MOST_PERCENT) as u8;
                 cx.out.order(link, namespace.id, NodeOrder::NameMostRead { percent, least_reads });
             }
@@ -94,51 +88,9 @@ impl Relief {
             let name = cx.catalog.object_name(Name { tenant, key });
             let most_reading = if reads >= WORTHWHILE_READS { self.mean.min(1.0) } else { IDLE };
             let has_time = |load: DiskLoad| load.reading < most_reading && load.writing < SATURATED;
-            if holders(cx.catalog, name).any(|disk| disk == source) {
-                copies.add_spare(cx, parts, name, source, has_time);
+            if cx.catalog.copies(name).any(|slot| cx.catalog.namespace_of(slot) == source) {
+                copies.relieve(cx, parts, name, source, has_time);
             }
         }
     }
-}
-
-/// Nobody reads the copy that was made on `disk`. Drops it, or the one that it was meant to relieve.
-pub(crate) fn drop_unread(
-    cx: &mut Context,
-    Parts { namespaces, evictions, placement }: &mut Parts,
-    disk: NamespaceNumber,
-    name: Name,
-) {
-    evictions.unwatch(name, disk);
-    let catalog = cx.catalog;
-    let home = |slot| catalog.namespace_of(slot);
-    let is_readable = |disk: NamespaceNumber| matches!(namespaces[disk].visibility(), Visibility::Visible(_));
-    let readable: Vec<_> =
-        catalog.copies(name).filter(|&slot| is_readable(home(slot)) && catalog.absence(slot).is_none()).collect();
-    let Some(&unread) = readable.iter().find(|&&slot| home(slot) == disk) else { return };
-    let required = usize::from(catalog.record(unread).terms().copies);
-    if readable.len() <= required {
-        return;
-    }
-    placement.refresh(cx, namespaces, evictions);
-    let racks_without = |gone: Option<Slot>| {
-        let lasting = readable.iter().filter(|&&slot| Some(slot) != gone && !evictions.is_spare(name, home(slot)));
-        count_racks(lasting.map(|&slot| disk_of(catalog, slot))).min(required.max(2))
-    };
-    if placement.has_racks() && racks_without(Some(unread)) < racks_without(None) {
-        return;
-    }
-    let reading = |disk| placement.loads.of(disk).reading;
-    // A lent disk leaves with its worker, and one that clients can't reach is idle for that very reason.
-    let can_take_over = readable.len() == required + 1
-        && reading(disk) < SATURATED
-        && catalog.namespace(disk).mounted.owner.is_none()
-        && !placement.reachability.is_in_doubt(cx.now, disk);
-    // An object that moved to another rack would leave its prefix, or join its other copy.
-    let is_near = |slot| disk_of(catalog, slot).rack() == disk_of(catalog, unread).rack();
-    let saturated = readable.iter().copied().find(|&slot| reading(home(slot)) >= 1.0 && is_near(slot));
-    evictions.drop_surplus(cx, saturated.filter(|_| can_take_over).unwrap_or(unread), |it| readable.contains(&it));
-}
-
-fn holders(catalog: &Catalog, name: Name) -> impl Iterator<Item = NamespaceNumber> {
-    catalog.copies(name).map(|slot| catalog.namespace_of(slot))
 }

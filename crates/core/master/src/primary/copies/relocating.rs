@@ -7,8 +7,9 @@ use kvkeep_protocol::probe;
 use super::{
     Copies, Parts, awaits_witnesses,
     found::Found,
-    gate::{Admitted, NotAdmitted, admit_evening},
-    jobs::Reason,
+    gate::{Admitted, NotAdmitted, admit_rebalancing},
+    jobs::{Evicts, Reason},
+    orders::Plan,
 };
 use crate::context::Context;
 
@@ -35,21 +36,17 @@ impl Copies {
             return Ok(());
         }
         let found = found.without(catalog, slot);
-        let room = if reason == Reason::Evening {
-            let may_take = |_: &[_], disk| self.evening.may_take(catalog, disk, catalog.record(slot).copies_asked());
-            admit_evening(cx, parts, name, &found, &may_take).ok_or(NotAdmitted::RoomIsComing)?
+        let room = if reason.rules().evicts == Evicts::Never {
+            let may_take =
+                |_: &[_], disk| self.rebalancing.may_take(catalog, disk, catalog.record(slot).copies_asked());
+            admit_rebalancing(cx, parts, name, &found, &may_take).ok_or(NotAdmitted::RoomIsComing)?
         } else {
-            self.gate.admit(cx, parts, name, &found, true, self.kept.standing(name))?
+            self.gate.admit(cx, parts, name, &found, reason, self.kept.standing(name))?
         };
         let home = room.home;
-        if self.order(
-            cx,
-            parts,
-            (name, reason),
-            found.sources,
-            Admitted { stands_in_for: Some(catalog.namespace_of(slot)), ..room },
-        ) {
-            probe::reached(if reason == Reason::Evening {
+        let room = Admitted { stands_in_for: Some(catalog.namespace_of(slot)), ..room };
+        if self.order(cx, parts, Plan::new(name, reason, found.sources, room)) {
+            probe::reached(if reason == Reason::Rebalance {
                 "master: a copy left a crowded disk"
             } else {
                 "master: a kept object left a lent disk"

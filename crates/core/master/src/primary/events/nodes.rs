@@ -5,7 +5,6 @@ use kvkeep_catalog::{
 };
 use kvkeep_protocol::{
     ConnectionId, NamespaceId, TenantId,
-    limits::MAX_BATCH,
     mount::{CopyId, NodeMessage},
     probe,
 };
@@ -15,7 +14,7 @@ use crate::{
     job::{Finished, Outcome},
     primary::{
         Primary,
-        copies::{CopyOutcome, Parts, relief},
+        copies::{CopyOutcome, Parts},
         disks::{leases, mounts::MountRequest},
         reads::Read,
     },
@@ -109,16 +108,8 @@ impl Primary {
                 let Self { relief, evictions, placement, copies, .. } = self;
                 relief.shed(cx, &mut Parts { namespaces, evictions, placement }, copies, number, &objects);
             }
-            (NodeMessage::Unread(objects), Some(number)) => {
-                for (tenant, key) in objects.into_iter().take(MAX_BATCH) {
-                    relief::drop_unread(
-                        cx,
-                        &mut self.copying().1,
-                        number,
-                        cx.catalog.object_name(Name { tenant, key }),
-                    );
-                }
-            }
+            // A node of 0.5.0 says so. Extras now stay until their room is needed.
+            (NodeMessage::Unread(_), _) => {}
             (NodeMessage::Pong(ping), Some(number)) => {
                 namespaces.ponged(number, ping);
                 self.placement.parked.is_due |= self.placement.pings.heard(cx.now, number);

@@ -106,6 +106,10 @@ impl Primary {
         status.unusable_beside = self.mounts.problems_on(namespace.link).map(|it| it.message.clone()).collect();
     }
 
+    pub fn extra_room(&self, catalog: &Catalog) -> u64 {
+        self.evictions.extra_room(catalog).min(self.copies.extras.most_bytes[0])
+    }
+
     pub fn count_short_of_copies(&self) -> u64 {
         self.copies.count_lacking()
     }

@@ -104,11 +104,11 @@ impl Primary {
         let (copies, mut parts) = self.copying();
         copies.advance_moves(cx, &mut parts, may_copy);
         if may_copy {
-            parts.evictions.drop_unwatched_spares(cx, parts.namespaces);
             copies.trim(cx, &mut parts);
             copies.flush(cx, &mut parts);
         }
         self.evict_ahead(cx);
+        self.copies.follow_victims(cx, &self.evictions);
         self.evictions.propose(cx, &mut self.namespaces);
         self.pins.flush(cx);
         self.pins.propose_keeps(cx);

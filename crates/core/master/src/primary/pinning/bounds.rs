@@ -85,7 +85,7 @@ fn most_of(whole: u64) -> u64 {
     whole - whole / PART
 }
 
-/// Less spares and stand-ins.
+/// Less extras and stand-ins.
 fn held_on(catalog: &Catalog, disk: NamespaceNumber) -> Room {
     Room::held(catalog.namespace(disk).usage.pinned).less(Room::held(catalog.pinned_extra_on(disk)))
 }

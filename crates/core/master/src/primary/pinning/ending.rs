@@ -111,7 +111,7 @@ impl Search {
         }
     }
 
-    /// A copy of a pinned object has gone, and was no spare.
+    /// A copy of a pinned object has gone, and was no extra.
     pub fn removed(&mut self, catalog: &Catalog, Removal { namespace, record, survivor, .. }: &Removal) {
         let was_lent = catalog.get_namespace(*namespace).is_some_and(|it| it.mounted.owner.is_some());
         if was_lent && survivor.is_some() {

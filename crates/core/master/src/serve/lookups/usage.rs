@@ -33,6 +33,8 @@ pub(crate) struct Hits {
     copies: Vec<Used>,
     /// The pinned copies that were kept past [`MAX_UNNOTED_KEYS`].
     late_pins: FxHashSet<Slot>,
+    /// The blocks that were hit, in chains that were not kept too.
+    pub blocks: u64,
     /// A sample of the blocks that were not found.
     pub missed: Vec<Missed>,
 }
@@ -77,7 +79,10 @@ impl Usage {
     fn count_blocks(&mut self, lookup: &Lookup, found: &Found, blocks: usize) {
         let total = match found {
             Found::Hit(_) if lookup.probe => return,
-            Found::Hit(_) => &mut self.totals.hits,
+            Found::Hit(_) => {
+                self.hits.blocks += blocks as u64;
+                &mut self.totals.hits
+            }
             Found::Miss => &mut self.totals.misses,
             Found::Later => &mut self.totals.quarantined,
             Found::Hidden | Found::Unmounted(_) => &mut self.totals.hidden,
@@ -87,6 +92,7 @@ impl Usage {
 
     pub fn add(&mut self, totals: &Totals, hits: &Hits) {
         self.totals.add_lookups(totals);
+        self.hits.blocks += totals.hits;
         self.hits.push_missed(&hits.missed);
         hits.chains().for_each(|(tenant, chain)| self.hits.push(tenant, chain));
     }

@@ -1,7 +1,7 @@
 //! Why blocks missed, how long evicted ones had gone unread, and which misses twice the disks would have avoided.
 //!
 //! Every master follows a sample of the keys through the log, so the memory of them outlives a failover. Only the primary
-//! counts. It only informs operators, and steers nothing.
+//! counts. It informs operators, and sizes the extra copies.
 //!
 //! Invariant: it takes about 2 MB at most, whatever the cluster's size, and a key outside the sample costs one multiplication.
 
@@ -10,6 +10,7 @@ mod sample;
 use std::{collections::VecDeque, mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Cause, Change, Removal};
+use kvkeep_eviction::ExtraShare;
 use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time, outcomes::Misses};
 use lru::LruCache;
 
@@ -26,8 +27,8 @@ const REPORT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 enum Fate {
-    /// Twice the disks would still hold it.
-    EvictedLately,
+    /// Twice the disks would still hold it. With the cache's turnover then.
+    EvictedLately(f64),
     Evicted,
     Declined,
     Removed,
@@ -58,6 +59,7 @@ pub(crate) struct MissTracker {
     last_gaps: KeyedMap<TenantId, Option<Fate>>,
     just_declined: VecDeque<(Time, Fingerprint)>,
     spared: Spared,
+    extra_share: ExtraShare,
     pub counts: Counts<Misses>,
 }
 
@@ -73,6 +75,7 @@ impl MissTracker {
             last_gaps: KeyedHash::map(secret),
             just_declined: VecDeque::new(),
             spared: Spared(LruCache::unbounded_with_hasher(KeyedHash::new(secret))),
+            extra_share: ExtraShare::default(),
             counts: Counts::default(),
         }
     }
@@ -136,6 +139,15 @@ impl MissTracker {
         }
     }
 
+    pub fn hit(&mut self, blocks: u64) {
+        self.extra_share.hit(blocks);
+    }
+
+    /// The part of a full cache that extra copies may take from objects.
+    pub fn extra_share(&self) -> f64 {
+        self.extra_share.get(self.sample.weight())
+    }
+
     pub fn declined(&mut self, key: &KeyDigest) {
         if let Some(key) = self.sample.pick(key).filter(|_| self.just_declined.len() < MAX_STORED) {
             self.just_declined.push_back((self.now, key));
@@ -148,7 +160,8 @@ impl MissTracker {
         if removal.cause != Cause::Evicted {
             return self.remember(key, Fate::Removed);
         }
-        self.remember(key, Fate::EvictedLately);
+        let turnover = self.extra_share.evicted(self.sample.weight() as f64 / (1 + catalog.blocks()) as f64);
+        self.remember(key, Fate::EvictedLately(turnover));
         self.spared.0.put(key, ());
         let room = (catalog.blocks() / self.sample.weight()).min(MAX_STORED as u64) as usize;
         while self.spared.0.len() > room
@@ -184,6 +197,9 @@ impl MissTracker {
             State::CutOff => self.last_gaps.get(&tenant).copied().flatten(),
             _ => self.fates.get(&key).or(self.earlier_fates.get(&key)).copied(),
         };
+        if let (State::Absent, Some(Fate::EvictedLately(turnover))) = (state, fate) {
+            self.extra_share.missed(turnover, self.sample.weight());
+        }
         // In a sparse sample, a block that was never saved is far more often a prompt's new end than a gap.
         if matches!(state, State::Absent) && (fate.is_some() || self.sample.weight() == 1) {
             self.last_gaps.extend(known_tenant.map(|tenant| (tenant, fate)));
@@ -192,7 +208,7 @@ impl MissTracker {
             let (cause, is_avoidable) = match (state, fate) {
                 (State::Hidden, _) => (&mut counts.hidden, false),
                 // The blocks behind an evicted one are the next to go, so that one went only just now.
-                (State::CutOff, Some(Fate::Evicted)) | (_, Some(Fate::EvictedLately)) => (&mut counts.evicted, true),
+                (State::CutOff, Some(Fate::Evicted)) | (_, Some(Fate::EvictedLately(_))) => (&mut counts.evicted, true),
                 (_, Some(Fate::Evicted)) => (&mut counts.evicted, false),
                 (_, Some(Fate::Declined)) => (&mut counts.declined, false),
                 (_, Some(Fate::Removed)) => (&mut counts.removed, false),

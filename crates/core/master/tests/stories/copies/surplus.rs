@@ -22,31 +22,24 @@ fn lender_with_spares(are_lent: bool) -> Stage {
     stage
 }
 
-fn go_unread(stage: &mut Stage, disk: u128) {
-    let (link, unread) = (stage.node(disk).link, (0..20).map(|key| (tenant(), key.into())).collect());
-    stage.send(link, ToMaster::Node(disk.into(), NodeMessage::Unread(unread)));
-}
-
 #[test]
 fn a_new_primary_leaves_a_lender_its_objects_and_drops_their_spares_on_another() {
     let mut stage = lender_with_spares(true);
     stage.restart();
     stage.pass_ms(3000);
-    go_unread(&mut stage, 1);
-    assert_eq!([0, 1].map(|disk| stage.namespace(disk).objects), [20, 0]);
+    stage.take_back_extras();
+    // They may pass a quota by an eighth.
+    assert_eq!([0, 1].map(|disk| stage.namespace(disk).objects), [20, 2]);
 }
 
 #[test]
-fn a_nodes_spares_of_lent_objects_go_when_they_are_unread_or_puts_need_their_room() {
-    for is_unread in [false, true] {
-        let mut stage = lender_with_spares(false);
-        if is_unread {
-            go_unread(&mut stage, 1);
-            assert_eq!(stage.namespace(1).objects, 0);
-        }
-        (100..190).for_each(|key| _ = stage.put(key));
-        assert_eq!((stage.hits(0..190), evicted(&stage)), (110, 0));
-    }
+fn a_nodes_spares_of_lent_objects_go_when_a_quota_or_puts_need_their_room() {
+    let mut stage = lender_with_spares(false);
+    stage.take_back_extras();
+    assert_eq!([0, 1].map(|disk| stage.namespace(disk).objects), [20, 2]);
+    let mut stage = lender_with_spares(false);
+    (100..190).for_each(|key| _ = stage.put(key));
+    assert_eq!((stage.hits(0..190), evicted(&stage)), (110, 0));
 }
 
 #[test]

@@ -381,7 +381,7 @@ fn a_tenants_shared_heads_take_no_other_tenants_room() {
             save_patiently(&mut stage, CLIENT, &block);
         }
     }
-    assert!(stage.master.catalog().extra_records() > 250);
+    assert!(stage.master.status().totals.copied > 250);
     assert_eq!(hits_as(&mut stage, BUSY, 0..720), 720);
 }
 

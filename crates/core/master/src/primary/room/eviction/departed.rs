@@ -56,7 +56,7 @@ impl Departed {
 
     /// If the new record is a stand-in, the copy that it stands in for may go from now on.
     pub(super) fn inserted(&mut self, catalog: &Catalog, record: &Record) {
-        let Some(search) = self.searches.get_mut(&Sought::Extra).filter(|_| catalog.has_extra_copies(record)) else {
+        let Some(search) = self.searches.get_mut(&Sought::Extra).filter(|_| catalog.has_unasked_copies(record)) else {
             return;
         };
         for slot in catalog.copies_in(record.tenant, record.key) {
@@ -69,14 +69,14 @@ impl Departed {
     }
 
     fn next(&mut self, catalog: &Catalog, sought: Sought, is_victim: impl Fn(Slot) -> bool) -> Option<Slot> {
-        if self.disks.is_empty() || sought == Sought::Extra && catalog.extra_records() == 0 {
+        if self.disks.is_empty() || sought == Sought::Extra && catalog.unasked_records() == 0 {
             return None;
         }
         let has_departed =
             |home| self.disks.contains(&home) && catalog.get_namespace(home).is_some_and(|it| it.mounted.is_dormant());
         let can_go = |slot| {
             let record = catalog.record(slot);
-            let is_extra = || catalog.has_extra_copies(record) && catalog.is_surplus(slot, |other| !is_victim(other));
+            let is_extra = || catalog.has_unasked_copies(record) && catalog.is_surplus(slot, |other| !is_victim(other));
             let is_gone = |other| is_victim(other) || has_departed(catalog.namespace_of(other));
             let needs_no_repair =
                 || record.copies_asked() == 1 || catalog.copies_in(record.tenant, record.key).all(is_gone);

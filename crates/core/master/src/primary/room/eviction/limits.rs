@@ -1,5 +1,5 @@
 //! Keeping each tenant to its quota, and the cluster to its record limit. Both count no more copies of an object than its
-//! put asked for. Spares may pass a quota by a share of it, but stop where the record limit starts to evict.
+//! put asked for. Extras may pass a quota by a share of it, but stop where the record limit starts to evict.
 
 use std::mem;
 
@@ -21,8 +21,8 @@ use crate::{
 const VICTIMS_PER_TURN: usize = 1024;
 /// Eviction keeps one part in this many of a quota free, so that puts seldom wait.
 const QUOTA_HEADROOM: u64 = 32;
-/// With its spares, a tenant may pass its quota by one part in this many. See journal/spares-on-full-disks.md.
-const SPARES_PAST_QUOTA: u64 = 8;
+/// With its extras, a tenant may pass its quota by one part in this many. See journal/spares-on-full-disks.md.
+const EXTRAS_PAST_QUOTA: u64 = 8;
 /// At the record limit the victims come from any disk, or a new one could never fill. This many disks, drawn by the
 /// records that they hold, compete for each batch.
 const DISKS_PER_BATCH: usize = 6;
@@ -73,22 +73,22 @@ pub(in crate::primary) struct Charge {
     pub records: u64,
     /// Whether it takes more than the quota's headroom.
     is_large: bool,
-    is_spare: bool,
+    is_extra: bool,
 }
 
 impl Charge {
-    pub const NONE: Self = Self { tenant: None, bytes: 0, records: 0, is_large: false, is_spare: false };
+    pub const NONE: Self = Self { tenant: None, bytes: 0, records: 0, is_large: false, is_extra: false };
 
     pub fn of(catalog: &Catalog, tenant: TenantId, footprint: u64, copies: u8) -> Self {
         let tenant = catalog.tenant_number(tenant).filter(|&number| catalog.tenant(number).quota.is_some());
         let bytes = footprint * u64::from(copies);
         let is_large = tenant.is_some_and(|tenant| bytes > quota(catalog, tenant) / QUOTA_HEADROOM);
-        Self { tenant, bytes, records: copies.into(), is_large, is_spare: false }
+        Self { tenant, bytes, records: copies.into(), is_large, is_extra: false }
     }
 
-    /// A spare takes none of its quota's room, so no put evicts or waits for it.
-    pub fn of_spare(catalog: &Catalog, tenant: TenantId, footprint: u64) -> Self {
-        Self { is_spare: true, ..Self::of(catalog, tenant, footprint, 1) }
+    /// An extra takes none of its quota's room, so no put evicts or waits for it.
+    pub fn of_extra(catalog: &Catalog, tenant: TenantId, footprint: u64) -> Self {
+        Self { is_extra: true, ..Self::of(catalog, tenant, footprint, 1) }
     }
 
     /// For a put of a run of this many blocks.
@@ -98,7 +98,7 @@ impl Charge {
 
     pub fn in_quota(self) -> Option<(Line, u64)> {
         let line = if self.is_large { Line::LargeInQuota } else { Line::Quota };
-        self.tenant.filter(|_| !self.is_spare).map(|tenant| (line(tenant), self.bytes))
+        self.tenant.filter(|_| !self.is_extra).map(|tenant| (line(tenant), self.bytes))
     }
 
     pub fn exceeds_quota(self, catalog: &Catalog) -> bool {
@@ -120,9 +120,9 @@ fn quota_line(quota: u64) -> u64 {
     quota - quota / QUOTA_HEADROOM
 }
 
-/// Where spares end.
-fn spare_line(quota: u64) -> u64 {
-    quota.saturating_add(quota / SPARES_PAST_QUOTA)
+/// Where extras end.
+fn extra_line(quota: u64) -> u64 {
+    quota.saturating_add(quota / EXTRAS_PAST_QUOTA)
 }
 
 /// What counts toward the record limit. Any part of that above [`MOST_RECORDS`] is for the tables of runs alone.
@@ -131,8 +131,8 @@ fn counted(cx: &Context) -> u64 {
     cx.catalog.counted_records().max(for_tables.map_or(0, |records| records + cx.catalog.records()))
 }
 
-fn with_extra_copies(cx: &Context) -> u64 {
-    counted(cx) + cx.catalog.extra_records()
+fn with_unasked_copies(cx: &Context) -> u64 {
+    counted(cx) + cx.catalog.unasked_records()
 }
 
 /// What the records and the copies under way may come to.
@@ -197,27 +197,28 @@ impl Evictions {
             && records + cx.config.max_records / QUOTA_HEADROOM <= record_line(cx)
     }
 
-    pub fn has_room_for_spare(&self, cx: &Context, charge: Charge) -> bool {
+    /// The scope whose limit has no room for this extra, if any.
+    pub fn limit_on_extra(&self, cx: &Context, charge: Charge) -> Option<Scope> {
         let catalog = cx.catalog;
-        let under_way = |it| self.reserved(it) + self.reserved_for_spares.get(&it).unwrap_or(&0);
-        let fits = |it| catalog.tenant(it).used + under_way(it) + charge.bytes <= spare_line(quota(catalog, it));
-        charge.tenant.is_none_or(fits)
-            && with_extra_copies(cx) + self.reserved_records + charge.records <= record_line(cx)
+        let under_way = |it| self.reserved(it) + self.reserved_for_extras.get(&it).unwrap_or(&0);
+        let is_over = |&it: &_| catalog.tenant(it).used + under_way(it) + charge.bytes > extra_line(quota(catalog, it));
+        let lacks_records = with_unasked_copies(cx) + self.reserved_records + charge.records > record_line(cx);
+        charge.tenant.filter(is_over).map(Scope::Tenant).or(lacks_records.then_some(Scope::Cluster))
     }
 
     pub fn charge(&mut self, charge: Charge) {
         self.reserved_records += charge.records;
         charge.in_quota().into_iter().for_each(|(line, bytes)| *self.reserved.entry(line).or_default() += bytes);
-        if let Some(tenant) = charge.tenant.filter(|_| charge.is_spare) {
-            *self.reserved_for_spares.entry(tenant).or_default() += charge.bytes;
+        if let Some(tenant) = charge.tenant.filter(|_| charge.is_extra) {
+            *self.reserved_for_extras.entry(tenant).or_default() += charge.bytes;
         }
     }
 
     pub fn refund(&mut self, charge: Charge) {
         self.reserved_records -= charge.records;
         charge.in_quota().into_iter().for_each(|(line, bytes)| *self.reserved.entry(line).or_default() -= bytes);
-        if let Some(tenant) = charge.tenant.filter(|_| charge.is_spare) {
-            *self.reserved_for_spares.entry(tenant).or_default() -= charge.bytes;
+        if let Some(tenant) = charge.tenant.filter(|_| charge.is_extra) {
+            *self.reserved_for_extras.entry(tenant).or_default() -= charge.bytes;
         }
     }
 
@@ -234,7 +235,7 @@ impl Evictions {
     pub(super) fn review_quotas(&mut self, cx: &mut Context) {
         for (number, tenant) in (0..=u16::MAX).map(TenantNumber).zip(cx.catalog.tenants()) {
             let Some(quota) = tenant.quota else { continue };
-            let is_over = cx.catalog.counted_bytes(number) > quota || tenant.used > spare_line(quota);
+            let is_over = cx.catalog.counted_bytes(number) > quota || tenant.used > extra_line(quota);
             self.tenants_due.extend(is_over.then_some(number));
         }
     }
@@ -253,26 +254,29 @@ impl Evictions {
                 continue;
             }
             let freeing = self.freeing(scope).bytes;
-            self.drop_spares(cx, scope, over(self, catalog.tenant(number).used, spare_line(quota)));
-            let spares = self.freeing(scope).bytes - freeing;
+            self.drop_extras(cx, scope, over(self, catalog.tenant(number).used, extra_line(quota)));
+            let extras = self.freeing(scope).bytes - freeing;
             self.evict_departed_bytes(
                 cx,
                 number,
-                over(self, catalog.counted_bytes(number) + spares, quota_line(quota)),
+                over(self, catalog.counted_bytes(number) + extras, quota_line(quota)),
             );
-            let over = |used: u64, limit| over(self, used + spares, limit);
+            let over = |used: u64, limit| over(self, used + extras, limit);
             let (wanted, effort) = match [quota, quota_line(quota)].map(|it| over(catalog.counted_bytes(number), it)) {
                 [Amount::NONE, short] => (self.covered_by_debt(scope, short), Effort::Usual),
                 [excess, _] => (excess, Effort::LastResort),
             };
             order(cx, Order { scopes: [scope].into(), goal: Goal::Room(scope, wanted), most_victims: most, effort });
         }
-        // Extra copies count toward no limit. So that they can't pile up, they push out other extra copies, and only those.
-        let is_over = |this: &Self, cx: &Context| with_extra_copies(cx) > record_line(cx) + this.freeing_records;
+        // Copies that nobody asked for count toward no limit. So that they can't pile up, they push out others of their kind, and only those.
+        let is_over = |this: &Self, cx: &Context| with_unasked_copies(cx) > record_line(cx) + this.freeing_records;
         if is_over(self, cx) && self.unswept.holds_up(catalog, Scope::Cluster) {
             return;
         }
-        while is_over(self, cx) && (self.drop_any_spare(cx) || self.evict_departed(cx, Sought::Extra).is_some()) {}
+        while is_over(self, cx)
+            && (self.drop_extra(cx, Scope::Cluster, f32::INFINITY).is_some()
+                || self.evict_departed(cx, Sought::Extra).is_some())
+        {}
         for _ in 0..most {
             if !is_over(self, cx) || self.drop_any_twin(cx, false).is_none() {
                 break;

@@ -31,7 +31,7 @@ impl Evictions {
         let (catalog, record) = (cx.catalog, cx.catalog.record(slot));
         let disk_of = |copy| &catalog.namespace(catalog.namespace_of(copy)).mounted;
         let is_hidden = |copy| disk_of(copy).is_dormant() || catalog.absence(copy).is_some();
-        // A stand-in for a hidden copy would be made again at once. A spare or a lent copy would not.
+        // A stand-in for a hidden copy would be made again at once. An extra or a lent copy would not.
         let is_lent = disk_of(slot).owner.is_some();
         let counts_hidden = record.copies_asked() == 1 || is_lent;
         let stays = |&copy: &Slot| copy != slot && !self.is_victim(copy) && (counts_hidden || !is_hidden(copy));

@@ -39,14 +39,14 @@ fn is_lent(catalog: &Catalog, disk: NamespaceNumber) -> bool {
 impl Evictions {
     /// Call when a disk of the object has opened, or its pin has ended.
     pub fn list_twins(&mut self, catalog: &Catalog, name: Name) {
-        if catalog.extra_records() == 0 || probe::broken(Guard::TwinsGoFirst) {
+        if catalog.unasked_records() == 0 || probe::broken(Guard::TwinsGoFirst) {
             return;
         }
         let homes = catalog.copies(name).filter(|&slot| may_go(catalog, slot)).map(|slot| catalog.namespace_of(slot));
         self.twins.extend(homes.map(|home| (is_lent(catalog, home), home, name)));
     }
 
-    pub fn has_twins_on_nodes(&self) -> bool {
+    pub(super) fn has_twins_on_nodes(&self) -> bool {
         self.twins.first().is_some_and(|&(is_lent, ..)| !is_lent)
     }
 

@@ -1,16 +1,18 @@
-//! Copies beyond those that a put asked for: the spares of a hot object, and the stand-ins for copies that are hidden.
+//! Copies beyond those that a put asked for: [extras](crate::extras), and the stand-ins for copies that are hidden.
 //!
 //! They count toward no limit. All of this follows from the records, so no snapshot holds it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kvkeep_protocol::KeyDigest;
 
 use crate::{Amount, ByTenant, Catalog, Name, Record, RunAll, Slot, TenantNumber};
 
 #[derive(Debug, Default)]
-pub(crate) struct Extra {
+pub(crate) struct Unasked {
     by_key: BTreeMap<(TenantNumber, KeyDigest), u64>,
+    /// The objects with such a copy that is no extra.
+    with_surplus: BTreeSet<(TenantNumber, KeyDigest)>,
     by_tenant: ByTenant,
     of_sole_by_tenant: ByTenant,
     records: u64,
@@ -19,40 +21,41 @@ pub(crate) struct Extra {
 impl Catalog {
     /// The bytes that count toward the tenant's quota.
     pub fn counted_bytes(&self, tenant: TenantNumber) -> u64 {
-        self.tenant(tenant).used - self.extra_of(tenant).bytes
+        self.tenant(tenant).used - self.unasked_of(tenant).bytes
     }
 
     /// Each copy counts as one extent.
-    pub fn extra_of(&self, tenant: TenantNumber) -> Amount {
-        self.extra.by_tenant.of(tenant)
+    pub fn unasked_of(&self, tenant: TenantNumber) -> Amount {
+        self.unasked.by_tenant.of(tenant)
     }
 
     /// The part of that whose objects asked for one copy.
-    pub fn extra_of_sole(&self, tenant: TenantNumber) -> Amount {
-        self.extra.of_sole_by_tenant.of(tenant)
+    pub fn unasked_of_sole(&self, tenant: TenantNumber) -> Amount {
+        self.unasked.of_sole_by_tenant.of(tenant)
     }
 
-    pub fn extra_records(&self) -> u64 {
-        self.extra.records
+    pub fn unasked_records(&self) -> u64 {
+        self.unasked.records
     }
 
     /// The records that count toward the record limit, with what the runs' tables count as.
     pub fn counted_records(&self) -> u64 {
-        self.records - self.extra.records + self.runs.records
+        self.records - self.unasked.records + self.runs.records
     }
 
     /// The tenant's part of [`Self::counted_records`].
     pub fn counted_records_of(&self, tenant: TenantNumber) -> u64 {
         let tables = self.runs.records_by_tenant.get(&tenant).unwrap_or(&0);
-        self.tenant(tenant).records - self.extra_of(tenant).extents + tables
+        self.tenant(tenant).records - self.unasked_of(tenant).extents + tables
     }
 
-    pub fn keys_with_extra_copies(&self) -> impl Iterator<Item = Name> {
-        self.extra.by_key.keys().map(|&(tenant, key)| Name { tenant: self.tenant(tenant).id, key })
+    /// The objects that have more copies than they asked for, beside any extras.
+    pub fn keys_with_surplus(&self) -> impl Iterator<Item = Name> {
+        self.unasked.with_surplus.iter().map(|&(tenant, key)| Name { tenant: self.tenant(tenant).id, key })
     }
 
-    pub fn has_extra_copies(&self, record: &Record) -> bool {
-        self.extra.by_key.contains_key(&(record.tenant, record.key))
+    pub fn has_unasked_copies(&self, record: &Record) -> bool {
+        self.unasked.by_key.contains_key(&(record.tenant, record.key))
     }
 
     /// Whether the copy counts when another is dropped as surplus.
@@ -72,28 +75,34 @@ impl Catalog {
     }
 
     /// Call when the object of this record has gained or lost a copy.
-    pub(crate) fn count_extra(&mut self, record: &Record) {
+    pub(crate) fn count_unasked(&mut self, record: &Record) {
         let key = (record.tenant, record.key);
         let now = self.copies_in(record.tenant, record.key).skip(record.copies_asked()).count() as u64;
-        let before = if now > 0 { self.extra.by_key.insert(key, now) } else { self.extra.by_key.remove(&key) };
+        let before = if now > 0 { self.unasked.by_key.insert(key, now) } else { self.unasked.by_key.remove(&key) };
         let before = before.unwrap_or(0);
-        let amount = |copies| Amount { bytes: copies * record.footprint(), extents: copies };
-        self.extra.by_tenant.count(record.tenant, amount(now), Amount::plus);
-        self.extra.by_tenant.count(record.tenant, amount(before), Amount::less);
-        if record.copies_asked() == 1 {
-            self.extra.of_sole_by_tenant.count(record.tenant, amount(now), Amount::plus);
-            self.extra.of_sole_by_tenant.count(record.tenant, amount(before), Amount::less);
+        let extras = || self.copies_in(record.tenant, record.key).filter(|&slot| self.is_extra(slot)).count() as u64;
+        if now > 0 && now > extras() {
+            self.unasked.with_surplus.insert(key);
+        } else {
+            self.unasked.with_surplus.remove(&key);
         }
-        self.extra.records = self.extra.records + now - before;
+        let amount = |copies| Amount { bytes: copies * record.footprint(), extents: copies };
+        self.unasked.by_tenant.count(record.tenant, amount(now), Amount::plus);
+        self.unasked.by_tenant.count(record.tenant, amount(before), Amount::less);
+        if record.copies_asked() == 1 {
+            self.unasked.of_sole_by_tenant.count(record.tenant, amount(now), Amount::plus);
+            self.unasked.of_sole_by_tenant.count(record.tenant, amount(before), Amount::less);
+        }
+        self.unasked.records = self.unasked.records + now - before;
         self.count_pinned_extra(record);
     }
 
     /// For a catalog that has just been read from a snapshot.
-    pub(crate) fn count_all_extra(&mut self, run_all: RunAll) {
+    pub(crate) fn count_all_unasked(&mut self, run_all: RunAll) {
         if self.records > self.objects {
             let may_have_extra = |slot, sharing_its_hash| sharing_its_hash > self.record(slot).copies_asked();
             for slot in self.index.find_shared(may_have_extra, run_all) {
-                self.count_extra(&{ *self.record(slot) });
+                self.count_unasked(&{ *self.record(slot) });
             }
         }
     }

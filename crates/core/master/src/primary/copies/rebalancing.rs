@@ -14,7 +14,7 @@ use kvkeep_protocol::{NamespaceId, Time};
 use rustc_hash::FxHashMap;
 
 use super::{
-    CHECKS_PER_FLUSH, Copies, Parts, RETRY_GAP, Reason,
+    CHECKS_PER_FLUSH, Copies, Parts, Queue, RETRY_GAP, Reason,
     found::{Found, disk_of},
 };
 use crate::{context::Context, recovery::departures::departed};
@@ -26,7 +26,7 @@ const MAX_CANDIDATES: usize = 1 << 16;
 const CROWDED_PART: u64 = 5;
 
 #[derive(Default)]
-pub(super) struct Evening {
+pub(super) struct Rebalancing {
     /// The disks of the places that may have too much of the room, each with the fewest copies for which that is so.
     roomy: BTreeMap<NamespaceNumber, usize>,
     /// The most that any object which was checked had asked for.
@@ -46,7 +46,7 @@ fn is_crowded(catalog: &Catalog, disk: NamespaceNumber) -> bool {
     free_bytes(catalog, disk) < catalog.namespace(disk).mounted.disk.geometry.data.length / CROWDED_PART
 }
 
-impl Evening {
+impl Rebalancing {
     /// Says whether an audit should look for copies to move.
     pub fn take_census(&mut self, cx: &Context, namespaces: &Namespaces) -> bool {
         let (now, catalog) = (cx.now, cx.catalog);
@@ -113,7 +113,7 @@ impl Evening {
         let is_settled = copies > 1
             && copies == found.readable.len()
             && copies == record.copies_asked()
-            && !catalog.has_extra_copies(record);
+            && !catalog.has_unasked_copies(record);
         let has_none = |disk| {
             slots
                 .clone()
@@ -129,19 +129,19 @@ impl Evening {
 }
 
 impl Copies {
-    pub(super) fn even_out(&mut self, cx: &mut Context, parts: &mut Parts) {
-        for _ in 0..CHECKS_PER_FLUSH.min(self.evening.candidates.len()) {
-            if cx.now < self.evening.rests_until || self.jobs.count(Reason::Evening) >= CONCURRENT_MOVES {
+    pub(super) fn rebalance(&mut self, cx: &mut Context, parts: &mut Parts) {
+        for _ in 0..CHECKS_PER_FLUSH.min(self.rebalancing.candidates.len()) {
+            if cx.now < self.rebalancing.rests_until || self.jobs.count(Queue::Rebalancing) >= CONCURRENT_MOVES {
                 break;
             }
-            let Some(name) = self.evening.candidates.pop_first().filter(|&it| !self.is_being_copied(it)) else {
+            let Some(name) = self.rebalancing.candidates.pop_first().filter(|&it| !self.is_being_copied(it)) else {
                 continue;
             };
             let found = Found::of(cx.catalog, parts.namespaces, name);
-            if let Some(slot) = self.evening.leaving(cx.catalog, &found)
-                && self.relocate(cx, parts, slot, found, Reason::Evening).is_err()
+            if let Some(slot) = self.rebalancing.leaving(cx.catalog, &found)
+                && self.relocate(cx, parts, slot, found, Reason::Rebalance).is_err()
             {
-                self.evening.rest(cx.now);
+                self.rebalancing.rest(cx.now);
             }
         }
     }

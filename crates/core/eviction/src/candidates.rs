@@ -1,0 +1,95 @@
+//! One disk's objects that were read lately and could use an extra copy.
+
+use std::{
+    collections::{HashSet, VecDeque},
+    time::Duration,
+};
+
+use kvkeep_catalog::Name;
+use kvkeep_protocol::{KeyDigest, KeyedHash, Time};
+
+/// In each of the two lists. The oldest is forgotten first.
+const MOST_LISTED: usize = 1024;
+/// After this long an object's worth is asked for again. The policy has heard of its read by then.
+const FRESH_FOR: Duration = Duration::from_secs(1);
+/// Bounds the work of one choice.
+const MOST_ASKED_AGAIN: usize = 4;
+
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    pub name: Name,
+    pub worth: f32,
+    judged: Time,
+}
+
+pub struct Candidates {
+    waiting: VecDeque<Candidate>,
+    waiting_keys: HashSet<KeyDigest, KeyedHash>,
+    /// Those that found no room, or have only been saved. They wait for their next read, or for their disk to be in trouble.
+    passed_over: VecDeque<Name>,
+}
+
+impl Candidates {
+    pub fn new(secret: u64) -> Self {
+        let waiting_keys = HashSet::with_hasher(KeyedHash::new(secret));
+        Self { waiting: VecDeque::new(), waiting_keys, passed_over: VecDeque::new() }
+    }
+
+    /// Without those that were passed over.
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.passed_over.is_empty()
+    }
+
+    pub fn add(&mut self, now: Time, name: Name, worth: impl FnOnce() -> f32) {
+        if !self.waiting_keys.contains(&name.key) {
+            self.put_back(Candidate { name, worth: worth(), judged: now });
+        }
+    }
+
+    pub fn put_back(&mut self, candidate: Candidate) {
+        if self.waiting.len() == MOST_LISTED {
+            self.remove(0);
+        }
+        self.waiting_keys.insert(candidate.name.key);
+        self.waiting.push_back(candidate);
+    }
+
+    pub fn pass_over(&mut self, name: Name) {
+        if self.passed_over.len() == MOST_LISTED {
+            self.passed_over.pop_front();
+        }
+        self.passed_over.push_back(name);
+    }
+
+    /// The most promising, and among equals the first, which is nearest to its prompt's head.
+    pub fn take_best(&mut self, now: Time, with_passed_over: bool, worth: impl Fn(Name) -> f32) -> Option<Candidate> {
+        for _ in 0..MOST_ASKED_AGAIN {
+            let Some(best) = self.best().map(|at| &mut self.waiting[at]).filter(|it| now >= it.judged + FRESH_FOR)
+            else {
+                break;
+            };
+            (best.worth, best.judged) = (worth(best.name), now);
+        }
+        match self.best() {
+            Some(at) => self.remove(at),
+            None => self.passed_over.pop_back_if(|_| with_passed_over).map(|name| Candidate {
+                name,
+                worth: worth(name),
+                judged: now,
+            }),
+        }
+    }
+
+    fn best(&self) -> Option<usize> {
+        // The bits of positive floats order as they do.
+        self.waiting.iter().enumerate().min_by_key(|(_, it)| !it.worth.to_bits()).map(|(at, _)| at)
+    }
+
+    fn remove(&mut self, at: usize) -> Option<Candidate> {
+        self.waiting.remove(at).inspect(|it| _ = self.waiting_keys.remove(&it.name.key))
+    }
+}

@@ -1,0 +1,225 @@
+//! Objects that are read get an extra copy, which hides a fault and costs no object that matters.
+
+use std::ops::Range;
+
+use kvkeep_master::Config;
+use kvkeep_protocol::{admin::*, objects::*, *};
+
+use crate::stage::*;
+
+const SIZE: u64 = 100_000;
+/// The objects that a disk holds.
+const DISK: u128 = 400;
+const OTHER: ConnectionId = ConnectionId(3);
+
+fn nodes(count: u128, configure: fn(&mut Config)) -> Stage {
+    let mut stage = Stage::new(0, configure);
+    (0..count).for_each(|disk| stage.add_disk(disk.into(), DISK as u64 * footprint(SIZE), 1 << 16));
+    stage.master.connected(OTHER, Principal::Tenant(TenantId::of("other")));
+    stage.pass_ms(200);
+    stage
+}
+
+fn put(stage: &mut Stage, client: ConnectionId, keys: Range<u128>) {
+    for key in keys {
+        let put = stage.wanted(key, SIZE);
+        stage.save(client, &put);
+    }
+}
+
+fn count_copies(stage: &mut Stage, client: ConnectionId, key: u128, probe: bool) -> usize {
+    let lookup = Lookup { keys: vec![key.into()], prefix: false, probe, asked: 1, wait_ms: 1000, yields: false };
+    let Some(Reply::Found(found)) = stage.try_ask(client, Request::Lookup(lookup)) else { panic!() };
+    if let Found::Hit(stored) = &found[0] { stored.copies.len() } else { 0 }
+}
+
+/// Gives the hits, and leaves time for the copies.
+fn read(stage: &mut Stage, keys: Range<u128>) -> usize {
+    let hits = keys.filter(|&key| count_copies(stage, CLIENT, key, false) > 0).count();
+    stage.pass_ms(100);
+    hits
+}
+
+/// How many of the keys have so many readable copies. It is no read.
+fn with_copies(stage: &mut Stage, client: ConnectionId, keys: Range<u128>, copies: usize) -> usize {
+    keys.filter(|&key| count_copies(stage, client, key, true) == copies).count()
+}
+
+fn extras(stage: &Stage) -> u128 {
+    stage.master.status().extra_copies.into()
+}
+
+fn evicted(stage: &Stage) -> u64 {
+    stage.master.status().totals.evicted
+}
+
+#[test]
+fn what_was_read_outlives_any_one_node_and_what_was_only_saved_is_written_once() {
+    let mut stage = nodes(4, |_| {});
+    put(&mut stage, CLIENT, 0..400);
+    read(&mut stage, 0..100);
+    assert_eq!((extras(&stage), stage.master.status().totals.copied), (100, 100));
+    assert_eq!(stage.master.status().tenants[0].used, 400 * footprint(SIZE));
+    stage.restart();
+    stage.pass_ms(3000);
+    for disk in 0..4u128 {
+        stage.set_beating(&[disk.into()], false);
+        assert_eq!(read(&mut stage, 0..100), 100);
+        stage.set_beating(&[disk.into()], true);
+    }
+    assert_eq!((extras(&stage), stage.master.status().totals.copied), (100, 0));
+}
+
+#[test]
+fn none_is_made_when_they_are_off_or_before_the_log_can_name_them() {
+    let configures: [fn(&mut Config); 2] = [|it| it.extra_percent = 0, |it| it.release.level = Level::default()];
+    for configure in configures {
+        let mut stage = nodes(2, configure);
+        put(&mut stage, CLIENT, 0..10);
+        read(&mut stage, 0..10);
+        assert_eq!(stage.master.status().totals.copied, 0);
+    }
+}
+
+#[test]
+fn they_take_a_fifth_at_most_and_follow_the_reads() {
+    let mut stage = nodes(4, |_| {});
+    put(&mut stage, CLIENT, 0..1000);
+    read(&mut stage, 0..500);
+    stage.pass_ms(2000);
+    assert!((280..=320).contains(&extras(&stage)), "{}", extras(&stage));
+    for _ in 0..30 {
+        read(&mut stage, 800..1000);
+        assert!(extras(&stage) <= 320);
+    }
+    assert_eq!((with_copies(&mut stage, CLIENT, 800..1000, 2), evicted(&stage)), (200, 0));
+    let copied = stage.master.status().totals.copied;
+    (0..30).for_each(|_| _ = read(&mut stage, 800..1000));
+    assert_eq!(stage.master.status().totals.copied, copied);
+}
+
+#[test]
+fn they_go_before_any_object_when_the_cache_fills() {
+    let mut stage = nodes(4, |_| {});
+    put(&mut stage, CLIENT, 0..300);
+    read(&mut stage, 0..300);
+    for first in (300..1500).step_by(20) {
+        put(&mut stage, CLIENT, first..first + 20);
+        stage.pass_ms(50);
+    }
+    assert_eq!(evicted(&stage), 0);
+}
+
+#[test]
+fn a_busy_disk_gives_none_until_it_has_time() {
+    let mut stage = nodes(2, |_| {});
+    put(&mut stage, CLIENT, 0..20);
+    stage.nodes.values_mut().for_each(|node| node.load.send = used(70));
+    stage.pass_ms(3000);
+    read(&mut stage, 0..20);
+    assert_eq!(extras(&stage), 0);
+    stage.nodes.values_mut().for_each(|node| node.load.send = used(10));
+    stage.pass_ms(3000);
+    assert_eq!(extras(&stage), 20);
+}
+
+#[test]
+fn they_keep_to_a_write_budget() {
+    let mut stage = nodes(1, |_| {});
+    put(&mut stage, CLIENT, 0..100);
+    stage.add_disk(1.into(), 1 << 30, 1 << 16);
+    // An object in ten seconds. Two minutes' worth are in hand, and extras leave three quarters of that to puts.
+    stage.node(1).mount.disk.write_budget = Some(footprint(SIZE) * 8640);
+    stage.restart_node(1.into());
+    (0..100).for_each(|_| _ = read(&mut stage, 0..100));
+    assert!((3..=5).contains(&extras(&stage)), "{}", extras(&stage));
+}
+
+/// Each step saves 20 objects, and reads those of the steps that were so many before it.
+fn churn(stage: &mut Stage, steps: Range<u128>, reads_after: &[u128]) -> usize {
+    let step = |step: u128| {
+        put(stage, CLIENT, 20 * step..20 * step + 20);
+        let earlier = reads_after.iter().filter_map(|&back| step.checked_sub(back));
+        earlier.map(|step| read(stage, 20 * step..20 * step + 20)).sum::<usize>()
+    };
+    steps.map(step).sum()
+}
+
+#[test]
+fn a_full_cache_keeps_them_only_while_its_oldest_objects_are_not_missed() {
+    let mut stage = nodes(4, |_| {});
+    churn(&mut stage, 0..300, &[1, 2, 3]);
+    assert!(extras(&stage) > 4 * DISK * 15 / 100, "{}", extras(&stage));
+
+    // All 76 steps that the cache can hold are now read again.
+    let spread = Vec::from_iter((1..100).step_by(7));
+    let mut without = nodes(4, |config| config.extra_percent = 0);
+    churn(&mut without, 0..300, &[1, 2, 3]);
+    let [hits, most] = [&mut stage, &mut without].map(|stage| {
+        churn(stage, 300..400, &spread);
+        churn(stage, 400..600, &spread)
+    });
+    assert!(extras(&stage) <= 4 * DISK * 5 / 100 && hits * 100 >= most * 98, "{}: {hits} of {most}", extras(&stage));
+}
+
+#[test]
+fn past_the_headroom_they_outlast_no_other_tenants_object() {
+    let mut stage = nodes(4, |_| {});
+    churn(&mut stage, 0..300, &[1, 2, 3]);
+    for first in (0..3000).step_by(20) {
+        put(&mut stage, OTHER, first..first + 20);
+        read(&mut stage, 5700..6000);
+    }
+    assert!(with_copies(&mut stage, OTHER, 0..3000, 1) < 2000, "the other tenant lost nothing");
+    assert!((1..=4 * DISK * 4 / 100).contains(&extras(&stage)), "{}", extras(&stage));
+}
+
+#[test]
+fn quotas_that_divide_the_disks_leave_them_only_the_headroom() {
+    let mut stage = nodes(4, |_| {});
+    for tenant in [tenant(), TenantId::of("other")] {
+        stage.admin(AdminRequest::SetQuota { tenant, bytes: Some(2 * DISK as u64 * footprint(SIZE)) });
+    }
+    put(&mut stage, OTHER, 0..750);
+    churn(&mut stage, 0..300, &[1, 2, 3]);
+    assert_eq!(with_copies(&mut stage, OTHER, 0..750, 1), 750);
+    assert!((1..=4 * DISK * 5 / 100).contains(&extras(&stage)), "{}", extras(&stage));
+}
+
+#[test]
+fn one_stays_while_its_original_is_silent_or_has_not_opened() {
+    for is_silent in [true, false] {
+        let mut stage = nodes(1, |_| {});
+        crate::witnesses::add_witness(&mut stage);
+        put(&mut stage, CLIENT, 0..50);
+        stage.add_disk(1.into(), DISK as u64 * footprint(SIZE), 1 << 16);
+        stage.pass_ms(200);
+        read(&mut stage, 0..50);
+        if is_silent {
+            stage.set_beating(&[0.into()], false);
+        } else {
+            stage.node(0).reports = false;
+            stage.restart_node(0.into());
+        }
+        stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(52 * footprint(SIZE)) });
+        stage.pass_ms(2000);
+        assert_eq!(stage.namespace(1).objects, 50);
+        (stage.node(0).reports, stage.node(0).beating) = (true, true);
+        stage.restart_node(0.into());
+        stage.pass_ms(2000);
+        assert_eq!((stage.namespace(1).objects, stage.hits(0..50)), (8, 50));
+    }
+}
+
+#[test]
+fn one_takes_the_place_of_a_forgotten_original_and_earns_its_own() {
+    let mut stage = nodes(3, |_| {});
+    put(&mut stage, CLIENT, 0..60);
+    read(&mut stage, 0..60);
+    stage.nodes.remove(&0.into());
+    stage.pass_ms(15_000);
+    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+    stage.pass_ms(2000);
+    assert_eq!(read(&mut stage, 0..60), 60);
+    assert_eq!((with_copies(&mut stage, CLIENT, 0..60, 2), extras(&stage)), (60, 60));
+}
