@@ -1,6 +1,7 @@
 """A whole SGLang server on the CPU."""
 
 import contextlib
+import importlib.metadata
 import json
 import os
 import re
@@ -10,7 +11,7 @@ import urllib.request
 from pathlib import Path
 
 import torch
-from harness import end, free_port, launch, wait_for
+from harness import end, free_port, launch, state_in, wait_for
 
 from kvkeep.adapter.errors import INTERNAL_ERROR
 
@@ -18,6 +19,7 @@ PAGE = 16
 #: SGLang never loads the last token, so a hit is one page shorter than this.
 LENGTH = 25 * PAGE
 HIT = LENGTH - PAGE
+_OLDER_FLAGS = {"--max-device-loras": "--max-loras-per-batch"}
 
 
 class Sglang:
@@ -43,6 +45,8 @@ class Sglang:
             command += ["--hicache-storage-backend-extra-config", self.backend]
         # A warm-up's saves could be counted late, and pass for those that `fill` waits for.
         command += ["--skip-server-warmup", *flags]
+        if importlib.metadata.version("sglang").startswith("0."):
+            command = [_OLDER_FLAGS.get(word, word) for word in command]
         environment |= {
             "GLOO_SOCKET_IFNAME": "lo",
             "SGLANG_HOST_IP": "127.0.0.1",
@@ -97,6 +101,9 @@ class Sglang:
 
     def flush(self):
         self.call("/flush_cache?timeout=60", {})
+
+    def state(self):
+        return wait_for(lambda: state_in(self.call("/metrics")), "the gauge")
 
     def count(self, name):
         return sum(map(float, re.findall(rf"^sglang:kvkeep_{name}_total (\S+)$", self.call("/metrics"), re.M)))

@@ -16,18 +16,21 @@ from typing import Any
 import sglang
 import torch
 from sglang.srt.disaggregation.utils import DisaggregationMode
-from sglang.srt.managers.mm_schedule import clear_mm_embedding_cache
 from sglang.srt.runtime_context import get_disagg, get_memory, get_mm, get_serving
 
 from ..adapter.costs import Costs
 from ..adapter.errors import log, never_raises
+from ..adapter.heads import sizes_of_rank, tell_of_no_split
 from ..adapter.identity import Keyspace, Secret, Unsupported
 from ..adapter.intercept import intercept, surviving
 from ..adapter.settings import Settings
+from ..adapter.state import State
+from . import older
 from .backups import abandon_lookups, finish_backups
 from .causality import require_causal
 from .harmless import HARMLESS
-from .identity import describe_rank, flag_that_hides_weights, require_sound_attention
+from .heads import find_rank, merge
+from .identity import describe_pieces, describe_rank, flag_that_hides_weights, require_sound_attention
 from .requests import Requests
 from .resending import Resending
 
@@ -57,7 +60,8 @@ class NamedModel:
 
     is_starting = never_saves = False
     served_name = ""
-    resending = None
+    resending = rank = None
+    state = State.SHARING
 
     def __init__(self, model_id: str | None) -> None:
         if not model_id:
@@ -80,17 +84,24 @@ class NamedModel:
 
 
 class Server:
-    """`on_reset` is called when what routers have been told about this server no longer holds."""
+    """`config` is the backend's. `on_reset` is called when what routers have been told no longer holds."""
 
-    def __init__(self, scheduler: Any, settings: Settings, on_reset: Callable[[], None]) -> None:
+    def __init__(self, scheduler: Any, config: Any, settings: Settings, on_reset: Callable[[], None]) -> None:
         if get_mm().trust_mm_content_hashes:
             raise Unsupported("with --trust-mm-content-hashes, media are known by what callers say and not by content")
+        older.require_known_shards()
         require_causal(scheduler.tp_worker.model_runner.model)
         require_sound_attention(scheduler.tp_worker.model_runner.attn_backend)
         self._hiding_flag = flag_that_hides_weights()
         if self._hiding_flag and not settings.model_id:
             raise Unsupported(f'with {self._hiding_flag} some weights cannot be read, so set "model_id" to name them')
         self._scheduler = scheduler
+        if isinstance(rank := find_rank(self._runners(), config, settings), str):
+            tell_of_no_split(rank)
+        #: None unless pages are stored by head.
+        self.rank = None if isinstance(rank, str) else rank
+        self._sizes = sizes_of_rank({"model0": scheduler.tp_worker.model_runner.model}) if self.rank else None
+        self._is_any_tp = False
         # Under write_back, pages are saved as they leave the device, and so before those that lead to them.
         is_in_order = get_memory().hicache_write_policy != "write_back"
         self.resending = Resending() if settings.keep and is_in_order else None
@@ -105,7 +116,7 @@ class Server:
         self._keyspace = self._base
         self._changing = False
         self._flushing = False
-        self._shares = True
+        self._stopped: State | None = None
         #: Attached to a running server, the backend has not seen what filled the cache.
         self._running = _is_running(scheduler)
         #: Whether anything has been computed or loaded since SGLang last emptied its cache.
@@ -131,16 +142,30 @@ class Server:
         """Until its role, its code or its weights change."""
         return self.is_decoding or self._keyspace.is_private
 
+    @property
+    def state(self) -> State:
+        causes = (
+            (self._keyspace.is_private, State.UNNAMED_CODE),
+            (self._changing, State.UNSTABLE_WEIGHTS),
+            (self.is_decoding, State.DECODING),
+            (self._mixed, State.STALE_CACHE),
+            (not self._is_any_tp, State.SAME_PARALLELISM),
+        )
+        return self._stopped or next((state for holds, state in causes if holds), State.SHARING)
+
     def start(self, costs: Costs) -> Keyspace:
         self._costs = costs
         if (keyspace := self._identify()) is None:
             raise Unsupported("this server's ranks don't take requests together, so name the backend at its launch")
         self._keyspace = keyspace
-        self._wrap(self._scheduler, "_process_input_request", self._on_message)
+        older.watch_messages(self._scheduler, self._wrap, self._on_message)
         self._wrap(self._scheduler, "_maybe_namespace_elastic_radix_cache", self._requests.on_arrival)
-        self._wrap(self._scheduler, "_bind_pp_arrival_prefetch", self._requests.before_match)
         self._wrap(self._scheduler, "_add_request_to_queue", self._requests.before_match)
         self._wrap(self._scheduler, "_prefetch_kvcache", self._requests.on_prefetch)
+        if older.IS_OLDER:
+            self._wrap(self._scheduler, "_prefetch_kvcache", self._requests.before_match)
+        else:
+            self._wrap(self._scheduler, "_bind_pp_arrival_prefetch", self._requests.before_match)
         self._wrap(self._scheduler, "run_batch", self._on_batch)
         self._wrap(self._scheduler, "process_batch_result", self._on_result)
         self._requests.hold_adapters()
@@ -152,23 +177,23 @@ class Server:
     def for_loads(self) -> Keyspace | None:
         # First, so that an update which begins now can't take the cache for empty.
         self._used = True
-        return self._keyspace if self._shares and not (self._changing or self._keyspace.is_private) else None
+        return self._keyspace if not (self._stopped or self._changing or self._keyspace.is_private) else None
 
     def for_saves(self) -> Keyspace | None:
         keyspace = self.for_loads()
         return None if self._mixed or self._flushing or self.is_decoding else keyspace
 
-    def stop_sharing(self, reason: str) -> None:
+    def stop_sharing(self, reason: str, state: State = State.STOPPED) -> None:
         """Other servers may be using the same pages, so this one only stops seeing them."""
         log.warning("kvkeep: %s, so this server loads and saves nothing until it is restarted", reason)
-        self._shares = False
+        self._stopped = state
         self._on_reset()
 
     def close(self) -> None:
         self._wrappers.close()
 
     def _wrap(self, owner: Any, method: str, wrapper: Callable[..., Any]) -> None:
-        turn_off = functools.partial(self.stop_sharing, "kvkeep has lost track of SGLang's state")
+        turn_off = functools.partial(self.stop_sharing, "kvkeep has lost track of SGLang's state", State.FAILED)
         self._wrappers.callback(intercept(owner, method, surviving(wrapper, turn_off)))
 
     def _on_message(self, handle: Callable[[Any], Any], message: Any) -> Any:
@@ -177,15 +202,15 @@ class Server:
             # The tree is made after the backend.
             self._watches_flushes = True
             self._wrap(self._scheduler.tree_cache, "reset", self._on_flush)
-            self._wrap(self._scheduler.tree_cache, "_finish_backup_ack", self._on_saved)
             if self._keeps:
+                self._wrap(self._scheduler.tree_cache, "_finish_backup_ack", self._on_saved)
                 self._wrap(self._scheduler.tree_cache, "write_backup_storage", self._requests.on_backup)
             if self._keeps and (pipeline := self._scheduler.tree_cache.buffer_pipeline) is not None:
                 self._wrap(pipeline, "enqueue_backup_intent", self._requests.on_backup)
         kind = type(message).__name__
         self._changing |= kind not in _HARMLESS
         # A flush with a timeout waits for the saves by itself, but a paused scheduler does not collect them.
-        is_flush = kind == "FlushCacheReqInput" and (not message.timeout_s or self._scheduler.pause_state.paused)
+        is_flush = kind == "FlushCacheReqInput" and (not message.timeout_s or older.is_paused(self._scheduler))
         wants_flush = kind not in _HARMLESS and getattr(message, "flush_cache", False)
         if is_flush or wants_flush or kind in _NEED_IDLE:
             self._flushing = True
@@ -218,7 +243,7 @@ class Server:
         if keyspace != self._keyspace:
             log.info("kvkeep: the weights changed; key space %s", keyspace)
             self._mixed |= self._used
-            clear_mm_embedding_cache()
+            older.clear_encoded_media()
             self._scheduler.tree_cache.storage_existence_cache.clear()
             self._keyspace = keyspace
             self._on_reset()
@@ -274,21 +299,33 @@ class Server:
 
     def _identify(self) -> Keyspace | None:
         """A rank's state depends on every rank's weights. None if they can't all be asked."""
-        if (ranks := _ask_ranks(self._describe_rank(), self._running)) is None:
+        if (answers := _ask_ranks(self._describe_rank(), self._running)) is None:
             return None
-        if None in ranks:
+        if None in answers:
             raise RuntimeError("a rank could not describe its model")
-        keyspace = self._base.narrow(ranks=ranks)
+        ranks, pieces = map(list, zip(*answers, strict=True))
+        weights = merge(pieces) if all(pieces) and len(set(ranks)) == 1 else None
+        if self.rank and not weights and not self._running:
+            tell_of_no_split("its ranks' layers differ in a way that kvkeep does not know")
+        self._is_any_tp = bool(weights)
+        if weights:
+            keyspace = self._base.narrow(any_rank=ranks[0], weights=weights)
+        else:
+            keyspace = self._base.narrow(ranks=ranks, **({"pieces": pieces} if any(pieces) else {}))
         return keyspace.private() if any(isinstance(rank, Secret) for rank in ranks) else keyspace
 
     # Even a rank that fails must take part in the gather, or the others would wait for it for ever.
     @never_raises(None)
-    def _describe_rank(self) -> str:
+    def _describe_rank(self) -> tuple[str, dict[str, str]]:
+        runners = self._runners()
+        pieces = describe_pieces(runners[0], self.rank) if self.rank else {}
+        return describe_rank(runners, named=self._named, harmless=self._harmless, sizes=self._sizes), pieces
+
+    def _runners(self) -> list[Any]:
         # SGLang 1.0.2 has renamed it.
         draft = "spec_worker" if hasattr(self._scheduler, "spec_worker") else "draft_worker"
         workers = filter(None, (self._scheduler.tp_worker, getattr(self._scheduler, draft)))
-        runners = [runner for worker in workers for _, runner in worker.weight_update_runners()]
-        return describe_rank(runners, named=self._named, harmless=self._harmless)
+        return [runner for worker in workers for _, runner in worker.weight_update_runners()]
 
 
 @never_raises(None)
@@ -301,12 +338,11 @@ def _is_running(scheduler: Any) -> bool:
     return hasattr(scheduler, "weight_updater")
 
 
-def _ask_ranks(ours: str | None, is_running: bool) -> list[str | None] | None:
-    from sglang.srt.distributed.communication_op import control_request_all_gather_object
+def _ask_ranks(ours: object, is_running: bool) -> list[Any] | None:
     from sglang.srt.distributed.parallel_state import get_world_group
 
-    ranks: list[str | None] = [None] * torch.distributed.get_world_size()
+    ranks: list[Any] = [None] * torch.distributed.get_world_size()
     if is_running:
-        return gathered if len(gathered := control_request_all_gather_object(ours)) == len(ranks) else None
+        return gathered if len(gathered := older.gather_within_message(ours)) == len(ranks) else None
     torch.distributed.all_gather_object(ranks, ours, group=get_world_group().cpu_group)
     return ranks

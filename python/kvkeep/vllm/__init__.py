@@ -4,10 +4,11 @@ vLLM makes one in its scheduler and one in each worker.
 """
 
 from .engine import RELEASE
+from .uncached import Untested
 from .untested import StandIn
 
 
-class KvkeepConnector(StandIn):
+class KvkeepConnector(StandIn, Untested):
     releases = (RELEASE,)
     real_module = "kvkeep.vllm.connector"
 
@@ -15,5 +16,15 @@ class KvkeepConnector(StandIn):
 # Under another release, the real connector's imports could fail.
 if RELEASE.is_tested:
     KvkeepConnector = KvkeepConnector.real()  # type: ignore[misc]
+
+
+def __getattr__(name: str) -> object:
+    """`OffloadingConnector` is imported only if it is wanted, since it brings all of vLLM's offloading."""
+    if name != "OffloadingConnector":
+        raise AttributeError(name)
+    from .tier import OffloadingConnector
+
+    return OffloadingConnector
+
 
 __all__ = ["KvkeepConnector"]

@@ -23,16 +23,17 @@ pub struct Servers {
 }
 
 impl Servers {
-    pub fn since(before: &ClusterStatus, cluster: &Cluster) -> anyhow::Result<Self> {
-        let after = cluster.wait_for("a primary", |_| true)?;
+    pub fn since(before: &[ClusterStatus], cluster: &Cluster) -> anyhow::Result<Self> {
+        let after = cluster.statuses()?;
         let peak = |processes: &[Process]| {
             processes.iter().filter_map(|process| Some(Resources::of(process).ok()?.peak_bytes)).max().unwrap_or(0)
         };
+        let extras: u64 = after.iter().map(|status| status.extra_bytes).sum();
+        let capacity: u64 = after.iter().flat_map(|status| &status.namespaces).map(|disk| disk.capacity).sum();
         Ok(Self {
-            failovers: u64::from(after.epoch.0 - before.epoch.0),
-            copies_made: after.totals.copied,
-            extra_share: after.extra_bytes as f64
-                / after.namespaces.iter().map(|it| it.capacity).sum::<u64>().max(1) as f64,
+            failovers: after.iter().zip(before).map(|(after, before)| u64::from(after.epoch.0 - before.epoch.0)).sum(),
+            copies_made: after.iter().map(|status| status.totals.copied).sum(),
+            extra_share: extras as f64 / capacity.max(1) as f64,
             peak_node_memory: peak(&cluster.nodes),
             peak_master_memory: peak(&cluster.masters),
             device_read_bytes: cluster.nodes.iter().filter_map(|node| device_read_bytes(node).ok()).sum(),
