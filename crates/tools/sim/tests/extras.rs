@@ -40,9 +40,3 @@ fn caught(guard: Guard, detail: &str, plan: fn(u64) -> Plan) {
 fn extras_that_fill_the_disks_are_caught() {
     caught(Guard::ExtrasKeepToAFifth, "past a fifth", |seed| Plan::from_seed(seed).with_extras());
 }
-
-#[test]
-fn a_new_copy_that_outlives_its_evicted_prefix_is_caught() {
-    let plan = |seed| Plan { faults: Vec::new(), keys: 64, ..Plan::from_seed(seed).with_extras() };
-    caught(Guard::NewCopiesFollowVictims, "stays behind it", plan);
-}

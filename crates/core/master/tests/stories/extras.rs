@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use kvkeep_master::Config;
-use kvkeep_protocol::{admin::*, objects::*, *};
+use kvkeep_protocol::{admin::*, objects::*, probe::{self, Guard}, *};
 
 use crate::stage::*;
 
@@ -164,14 +164,44 @@ fn a_full_cache_keeps_them_only_while_its_oldest_objects_are_not_missed() {
 
 #[test]
 fn past_the_headroom_they_outlast_no_other_tenants_object() {
-    let mut stage = nodes(4, |_| {});
-    churn(&mut stage, 0..300, &[1, 2, 3]);
-    for first in (0..3000).step_by(20) {
-        put(&mut stage, OTHER, first..first + 20);
-        read(&mut stage, 5700..6000);
-    }
-    assert!(with_copies(&mut stage, OTHER, 0..3000, 1) < 2000, "the other tenant lost nothing");
-    assert!((1..=4 * DISK * 4 / 100).contains(&extras(&stage)), "{}", extras(&stage));
+    let held_beside_a_flood = |broken: &[Guard]| {
+        let mut stage = nodes(4, |_| {});
+        churn(&mut stage, 0..300, &[1, 2, 3]);
+        probe::set_broken(broken);
+        for first in (0..3000).step_by(20) {
+            put(&mut stage, OTHER, first..first + 20);
+            read(&mut stage, 5700..6000);
+        }
+        extras(&stage)
+    };
+    assert!((1..=4 * DISK * 4 / 100).contains(&held_beside_a_flood(&[])));
+    assert!(held_beside_a_flood(&[Guard::ExtrasSpareOtherTenants]) > 4 * DISK / 10);
+}
+
+#[test]
+fn one_that_is_in_the_log_when_its_object_is_evicted_goes_too() {
+    let left = |broken: &[Guard]| {
+        let mut stage = nodes(1, |_| {});
+        put(&mut stage, CLIENT, 0..1);
+        stage.add_disk(1.into(), DISK as u64 * footprint(SIZE), 1 << 16);
+        stage.node(1).slow_copies = Some(Vec::new());
+        stage.pass_ms(200);
+        read(&mut stage, 0..1);
+        probe::set_broken(broken);
+        // The quota takes effect just before the copy.
+        stage.hold_log = true;
+        let quota = AdminRequest::SetQuota { tenant: tenant(), bytes: Some(4096) };
+        stage.send(OPERATOR, control::ToMaster::Admin(RequestId(1), quota));
+        stage.store_held_after(|stage| stage.end_slow_copies(1));
+        stage.pass_ms(100);
+        stage.admin_reply(RequestId(1));
+        let no_quota = AdminRequest::SetQuota { tenant: tenant(), bytes: None };
+        stage.send(OPERATOR, control::ToMaster::Admin(RequestId(2), no_quota));
+        stage.hold_log = false;
+        stage.settle();
+        (stage.master.status().totals.copied, stage.master.catalog().records())
+    };
+    assert_eq!([left(&[]), left(&[Guard::NewCopiesFollowVictims])], [(1, 0), (1, 1)]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod eviction;
 mod extras;
 mod fair_turns;
 mod group;
+mod health;
 mod keeps;
 mod lagging_policy;
 mod lasting_pins;

@@ -107,7 +107,7 @@ impl Found {
     /// An adopted copy takes the place of no readable one, which may be all that is left once a restore is undone.
     pub fn drop_surplus(&self, cx: &mut Context, parts: &mut Parts, required: usize) {
         let (catalog, has_racks) = (cx.catalog, parts.has_racks(cx));
-        let (evictions, reach) = (&mut *parts.evictions, &parts.placement.reachability);
+        let (evictions, reach) = (&mut *parts.evictions, &parts.placement.health.reachability);
         let mut others = Vec::from_iter(self.readable.iter().copied().filter(|slot| !self.draining.contains(slot)));
         let asked = others.iter().filter(|&&slot| !catalog.is_extra(slot));
         if count_hosts(catalog, asked.map(|&slot| catalog.namespace_of(slot))) >= required {
