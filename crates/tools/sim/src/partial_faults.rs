@@ -126,7 +126,7 @@ impl World {
         let mut workers = vec![first, first + 1];
         self.serve_prompts(&workers, Duration::from_secs(1));
         let catalog = &self.oracle.catalog;
-        let original = catalog.copies(head).find(|&slot| !catalog.is_spare(slot)).expect("it was saved");
+        let original = catalog.copies(head).find(|&slot| !catalog.is_extra(slot)).expect("it was saved");
         let (object, disk) = (catalog.record(original).object, catalog.namespace_of(original));
         let node = host_at(&catalog.namespace(disk).mounted.disk.address);
         self.oracle.upset(Duration::from_secs(3600));

@@ -3,7 +3,12 @@
 use std::ops::Range;
 
 use kvkeep_master::Config;
-use kvkeep_protocol::{admin::*, objects::*, probe::{self, Guard}, *};
+use kvkeep_protocol::{
+    admin::*,
+    objects::*,
+    probe::{self, Guard},
+    *,
+};
 
 use crate::stage::*;
 
