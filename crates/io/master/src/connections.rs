@@ -20,7 +20,6 @@ use kvkeep_net::{Accepted, FrameReader, FrameSender, Link, Role};
 use kvkeep_protocol::{
     Address, ConnectionId, Principal,
     control::{FromMaster, ToMaster},
-    frame,
     limits::{MAX_PROBED_KEYS, max_lookup_keys},
     objects::{Reply, Request},
     relay::{RelayedReply, RelayedRequest, Route},
@@ -119,16 +118,11 @@ impl Connections {
         let lookup_window = Arc::new(Semaphore::new(lookups::WINDOW));
         // Lookups that came together are queued together, so that their replies leave in one packet too.
         let mut lookups = Vec::new();
-        // The same for the answers to probes, which are given here.
-        let mut probed = Vec::new();
         loop {
             let message = match reader.buffered()? {
                 Some(message) => message,
                 None => {
                     self.lookups.ask(&mut lookups);
-                    if !probed.is_empty() {
-                        sender.push(&std::mem::take(&mut probed), true);
-                    }
                     if sender.queued_bytes() > MAX_UNREAD_BYTES {
                         timeout(UNREAD_LIMIT, sender.flushed()).await?;
                     }
@@ -149,7 +143,7 @@ impl Connections {
                     if keys.len() <= MAX_PROBED_KEYS =>
                 {
                     let reply = Reply::Probed(self.lookups.state.probe(tenant, &keys));
-                    frame::encode(&FromMaster::Reply(request, reply), &mut probed);
+                    sender.send(&FromMaster::Reply(request, reply));
                 }
                 (ToMaster::Relay(relay), &Principal::Tenant(tenant)) => {
                     let Some((primary, request)) = relay.pass_on(connection.id, tenant) else { continue };
