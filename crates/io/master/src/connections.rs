@@ -20,6 +20,7 @@ use kvkeep_net::{Accepted, FrameReader, FrameSender, Link, Role};
 use kvkeep_protocol::{
     Address, ConnectionId, Principal,
     control::{FromMaster, ToMaster},
+    frame,
     limits::{MAX_PROBED_KEYS, max_lookup_keys},
     objects::{Reply, Request},
     relay::{RelayedReply, RelayedRequest, Route},
