@@ -15,7 +15,7 @@ def test_a_block_is_put_together_from_two_copies_when_one_stalls_and_is_then_cac
     cluster = start(nodes=2)
     proxy, body = cluster.proxy(cluster.nodes[0]), value("block", SIZE)
     assert cluster.client(encrypt=encrypt).put("block", body, copies=2) is Status.SAVED
-    reader = cluster.client(encrypt=encrypt, local_cache=folder / "near", local_cache_size="64MiB")
+    reader = cluster.client(encrypt=encrypt, local_cache=folder, local_cache_size="64MiB")
     for origin in Origin.NODE, Origin.LOCAL:
         buffer = marked(SIZE)
         pieces = [memoryview(buffer)[: 3 * MIB + 1], memoryview(buffer)[3 * MIB + 1 :]]

@@ -46,7 +46,13 @@ impl Recompute {
         Time(due.0.saturating_sub(self.spent))
     }
 
-    /// When a read that ends at so many bytes is no longer worth a node's time.
+    /// When a read that ends at so many bytes is no longer worth a node's time. It lies past [`Self::expiry`], since a node refuses
+    /// with a third of the time to spare, and cannot know whether the load will catch up.
+    pub(crate) fn read_expiry(&self, began: Time, bytes: u64) -> Time {
+        self.due(began, bytes) + MOST_LAG * 5 / 2
+    }
+
+    /// When a load that has so many bytes has fallen too far behind.
     pub(crate) fn expiry(&self, began: Time, bytes: u64) -> Time {
         self.due(began, bytes) + MOST_LAG
     }

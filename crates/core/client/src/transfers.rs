@@ -157,7 +157,7 @@ impl Transfers {
             // A range is worth waiting for as long as its block is.
             let all = begin.request.blocks().bytes();
             let rest = all - begin.range.map_or(0, |range| range.bytes(all).start);
-            let expiry = recompute.expiry(terms.began, begin.bytes_ahead + rest);
+            let expiry = recompute.read_expiry(terms.began, begin.bytes_ahead + rest);
             begin.time_left_ms = begin.time_left_ms.min(millis(expiry - now));
             // A node allows a nanosecond for each byte ahead.
             begin.bytes_ahead = (terms.due(begin.bytes_ahead).min(terms.deadline) - now).as_nanos() as u64;

@@ -87,7 +87,7 @@ fn a_tail_waits_at_the_client_and_holds_up_no_other_head() {
     let mut stage = Stage::new();
     load(&mut stage, 40);
     let times = |job: &Job| (job.begin.bytes_ahead / 1_000_000, job.begin.time_left_ms);
-    assert_eq!(Vec::from_iter(stage.running.iter().map(times)), [(100, 600), (200, 700), (300, 800), (400, 900)]);
+    assert_eq!(Vec::from_iter(stage.running.iter().map(times)), [(100, 1200), (200, 1300), (300, 1400), (400, 1500)]);
     let short = load(&mut stage, 1);
     assert_eq!((stage.running.len(), stage.running[4].call), (5, short));
 }

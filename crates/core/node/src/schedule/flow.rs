@@ -105,6 +105,8 @@ pub(super) struct Flow {
     refused_call: Option<(u64, Time)>,
     transfers: BTreeMap<TransferId, Transfer>,
     waiting: BTreeSet<Rank>,
+    /// When each running transfer is due.
+    running: BTreeSet<(Time, TransferId)>,
     /// It starts no transfer while it has this many bytes running.
     window: u64,
     /// The bytes of all its whole transfers, and when the last ended or it last began to move.
@@ -142,6 +144,7 @@ impl Flow {
             typical_bytes: 0,
             transfers: BTreeMap::new(),
             waiting: BTreeSet::new(),
+            running: BTreeSet::new(),
             window: MIN_WINDOW,
             turn: None,
             demoted_at: None,
@@ -185,8 +188,18 @@ impl Flow {
         self.turn
     }
 
+    /// If it has a turn: when the first of its running transfers is due.
+    pub fn urgency(&self) -> Option<Time> {
+        self.turn.and(self.running.first()).map(|&(due, _)| due)
+    }
+
     pub fn first_waiting(&self) -> Option<&Transfer> {
         self.waiting.first().filter(|_| !self.is_silent).map(|(_, _, id)| &self.transfers[id])
+    }
+
+    /// A flow that has lost its turn with its window full waits only for its own peer, and is in nobody's way.
+    pub fn first_in_line(&self) -> Option<&Transfer> {
+        self.first_waiting().filter(|_| self.has_turn() || self.running_bytes < self.window)
     }
 
     /// The transfer to start, if the window has room for one.
@@ -235,6 +248,7 @@ impl Flow {
             self.delivered.1 = now;
         }
         self.running_bytes += transfer.bytes;
+        self.running.insert((transfer.rank.1, id));
         transfer.start = Some(Start {
             at: now,
             pace: self.pace,
@@ -250,6 +264,7 @@ impl Flow {
         let transfer = self.transfers.remove(&id)?;
         if transfer.start.is_some() {
             self.running_bytes -= transfer.bytes;
+            self.running.remove(&(transfer.rank.1, id));
         } else {
             self.waiting.remove(&transfer.rank);
             self.waiting_bytes -= transfer.bytes;
