@@ -143,6 +143,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--dir", help="for the disks")
+    parser.add_argument("--busy-machine", action="store_true", help="allow the rules that bound a wait")
     args = parser.parse_args()
     shape = dict(seed=args.seed, mode="groups", groups=GROUPS, masters=3, tenants=["keep", "other"], pace=0.04)
     shape |= dict(lends="keep", disk_group=1, disk_size=256 * MIB, cache_size=32 * MIB)
@@ -156,7 +157,7 @@ def main():
             finally:
                 [stage.kill(it) for it in stage.workers + stage.servers]
     Path(folder, "facts.json").write_text(json.dumps(stage.facts))
-    failed = checker.judge(folder, 3, selftest.doctor)
+    failed = checker.judge(folder, 3, selftest.doctor, [*checker.TIMED, "choice"] if args.busy_machine else [])
     print(f"the record is in {folder}") if failed else shutil.rmtree(folder)
     return failed
 

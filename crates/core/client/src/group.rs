@@ -26,6 +26,8 @@ pub(crate) struct Group {
     /// Masters that may yet join another cluster, each with the purge that it has told of before naming its own.
     pub empty_masters: BTreeMap<ConnectionId, Option<ExtentGeneration>>,
     pub is_disputed: bool,
+    /// Its primary was last told of some disk that the client can't reach.
+    pub has_unreachable: bool,
 }
 
 impl Group {

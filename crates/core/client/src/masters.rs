@@ -24,7 +24,7 @@ use kvkeep_protocol::{
     probe,
 };
 
-pub(crate) use self::probes::PATIENCE as PROBE_PATIENCE;
+pub(crate) use self::probes::{LEAST_PATIENCE, PATIENCE as PROBE_PATIENCE};
 use self::{
     lookups::Lookups,
     pace::{LastAnswer, Pace},
@@ -300,16 +300,23 @@ impl Masters {
     }
 
     /// Asks how many of these keys lead the prompt that the group holds. `None` if no master can be asked now.
-    pub fn probe(&mut self, now: Time, call: CallId, keys: Vec<KeyDigest>, out: &mut Vec<Effect>) -> Option<RequestId> {
+    pub fn probe(
+        &mut self,
+        now: Time,
+        call: CallId,
+        keys: Vec<KeyDigest>,
+        is_second: bool,
+        out: &mut Vec<Effect>,
+    ) -> Option<RequestId> {
         let id = next_id(&mut self.last_id);
-        let master = self.probes.send(now, id, call, &self.probed)?;
+        let master = self.probes.send(now, (id, call), &self.probed, is_second)?;
         out.push(Effect::Send(master, ToMaster::Request(id, Request::Probe(keys))));
         Some(id)
     }
 
-    /// False once it is answered, or its connection has closed.
-    pub fn owes_probe(&self, id: RequestId) -> bool {
-        self.probes.owes(id)
+    /// See [`Probes::owed`].
+    pub fn owed_probe(&self, id: RequestId) -> Option<Option<Time>> {
+        self.probes.owed(id)
     }
 
     pub fn probe_overtaken(&mut self, now: Time, id: Option<RequestId>) {

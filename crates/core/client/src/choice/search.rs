@@ -4,8 +4,6 @@
 //! is the prompt's end, where a conversation's last turn stopped, so one round is usually exact for the group that matters.
 //! Only a group that could be chosen is asked again, about the keys between its bounds.
 
-use std::time::Duration;
-
 use kvkeep_protocol::{KeyDigest, RequestId, Time, limits::MAX_PROBED_KEYS, objects::Probed};
 
 use super::{Chosen, Offer, choose};
@@ -13,14 +11,12 @@ use crate::{
     Outcome,
     context::{Process, Step},
     group::Group,
-    masters::PROBE_PATIENCE,
+    masters::{LEAST_PATIENCE, PROBE_PATIENCE},
     timing::{Terms, earliest},
 };
 
 /// So many of a long prompt's last keys are all in the first sample.
 const DENSE_TAIL: usize = 40;
-/// How long the others are awaited if a group has nearly all of the prompt, so that little could be gained.
-const LEAST_PATIENCE: Duration = Duration::from_millis(3);
 
 pub(crate) struct Search {
     terms: Terms,
@@ -38,13 +34,17 @@ struct Inquiry {
     /// Its `held` is the least that the group holds.
     offer: Option<Offer>,
     most: usize,
+    /// The positions of the keys that it was last asked about, in order.
+    sample: Vec<usize>,
     stage: Stage,
 }
 
 enum Stage {
-    ToAsk,
-    /// With the positions of the sample.
-    Asked(RequestId, Vec<usize>),
+    /// With the probes that may still be answered, and whether a second master has had its chance.
+    Asking {
+        probes: Vec<RequestId>,
+        is_hedged: bool,
+    },
     Answered,
     /// It is taken to hold no more than it has shown.
     LeftOut,
@@ -59,8 +59,11 @@ impl Inquiry {
         matches!(self.stage, Stage::Answered) && self.least() < self.most
     }
 
-    /// The positions of the keys to ask about, in order.
-    fn sample(&self) -> Vec<usize> {
+    fn ask(&mut self) {
+        (self.sample, self.stage) = (self.next_sample(), Stage::Asking { probes: Vec::new(), is_hedged: false });
+    }
+
+    fn next_sample(&self) -> Vec<usize> {
         let (from, to) = (self.least(), self.most);
         if self.offer.is_some() || to <= MAX_PROBED_KEYS {
             let count = (to - from).min(MAX_PROBED_KEYS);
@@ -78,27 +81,40 @@ impl Inquiry {
 
 impl Search {
     pub fn new(terms: Terms, keys: Vec<KeyDigest>, groups: impl Iterator<Item = usize>) -> Self {
-        let inquiries = groups.map(|group| Inquiry { group, offer: None, most: keys.len(), stage: Stage::ToAsk });
-        let inquiries = Some(Vec::from_iter(inquiries)).filter(|all| all.len() > 1).unwrap_or_default();
+        let inquiries = groups.map(|group| Inquiry {
+            group,
+            offer: None,
+            most: keys.len(),
+            sample: Vec::new(),
+            stage: Stage::Answered,
+        });
+        let mut inquiries = Some(Vec::from_iter(inquiries)).filter(|all| all.len() > 1).unwrap_or_default();
+        inquiries.iter_mut().for_each(Inquiry::ask);
         Self { terms, keys, inquiries, first_answer: None, asked_again: None }
     }
 
-    /// With `None`, the group's masters can't answer probes.
-    pub fn replied(&mut self, now: Time, groups: &mut [Group], group: usize, answer: Option<Probed>) {
-        let Some(inquiry) = self.inquiries.iter_mut().find(|it| it.group == group) else { return };
-        let Stage::Asked(_, sample) = std::mem::replace(&mut inquiry.stage, Stage::LeftOut) else { return };
-        let Some(Probed { held: found, capacity, recent_writes }) = answer else { return };
-        let (present, absent) = sample.split_at(sample.len().min(found.into()));
+    /// Without an `answer`, the group's masters don't know probes.
+    pub fn replied(
+        &mut self,
+        now: Time,
+        groups: &mut [Group],
+        (group, id): (usize, RequestId),
+        answer: Option<Probed>,
+    ) {
+        let awaits_it = |it: &&mut Inquiry| matches!(&it.stage, Stage::Asking { probes, .. } if it.group == group && probes.contains(&id));
+        let Some(inquiry) = self.inquiries.iter_mut().find(awaits_it) else { return };
+        let Some(Probed { held: found, capacity, recent_writes }) = answer else {
+            return inquiry.stage = Stage::LeftOut;
+        };
+        let (present, absent) = inquiry.sample.split_at(inquiry.sample.len().min(found.into()));
         let held = present.last().map_or(inquiry.least(), |last| last + 1);
         inquiry.most = absent.first().copied().unwrap_or(inquiry.most);
         let offer = Offer { group, held, capacity, recent_writes, preference: groups[group].preference(now) };
         (inquiry.offer, inquiry.stage) = (Some(offer), Stage::Answered);
         self.first_answer.get_or_insert(now);
         for other in &self.inquiries {
-            match other.stage {
-                Stage::ToAsk => groups[other.group].masters.probe_overtaken(now, None),
-                Stage::Asked(id, _) => groups[other.group].masters.probe_overtaken(now, Some(id)),
-                Stage::Answered | Stage::LeftOut => {}
+            if let Stage::Asking { probes, .. } = &other.stage {
+                groups[other.group].masters.probe_overtaken(now, probes.last().copied());
             }
         }
     }
@@ -120,24 +136,25 @@ impl Search {
         let (now, round_ends, mut wait) = (process.now, self.round_ends(), None);
         for inquiry in &mut self.inquiries {
             let Group { masters, is_live, refusal, .. } = &mut groups[inquiry.group];
-            if matches!(inquiry.stage, Stage::Asked(id, _) if !masters.owes_probe(id)) {
-                inquiry.stage = Stage::ToAsk;
-            }
-            if let Stage::ToAsk = inquiry.stage {
-                let sample = inquiry.sample();
-                let keys = sample.iter().map(|&at| self.keys[at]).collect();
-                if let Some(id) = masters.probe(now, self.terms.id, keys, &mut process.effects) {
-                    inquiry.stage = Stage::Asked(id, sample);
+            let Stage::Asking { probes, is_hedged } = &mut inquiry.stage else { continue };
+            probes.retain(|&id| masters.owed_probe(id).is_some());
+            let mut hedge_at = probes.first().and_then(|&id| masters.owed_probe(id)?).filter(|_| !*is_hedged);
+            let is_second = hedge_at.take_if(|at| *at <= now).is_some();
+            if probes.is_empty() || is_second {
+                let keys = inquiry.sample.iter().map(|&at| self.keys[at]).collect();
+                let id = masters.probe(now, self.terms.id, keys, is_second, &mut process.effects);
+                probes.extend(id);
+                *is_hedged = is_second;
+                if self.first_answer.is_some() && inquiry.offer.is_none() || is_second {
+                    masters.probe_overtaken(now, id);
                 }
             }
-            if let Stage::ToAsk | Stage::Asked(..) = inquiry.stage {
-                // Until some group answers there is nothing to choose from.
-                let until = round_ends.and(earliest([masters.probes_late_at(), round_ends]));
-                if !*is_live || refusal.is_some() || until.is_some_and(|until| until <= now) {
-                    inquiry.stage = Stage::LeftOut;
-                } else {
-                    wait = Some(earliest([wait.flatten(), until]));
-                }
+            // Until some group answers there is nothing to choose from.
+            let until = round_ends.and(earliest([masters.probes_late_at(), round_ends]));
+            if !*is_live || refusal.is_some() || until.is_some_and(|until| until <= now) {
+                inquiry.stage = Stage::LeftOut;
+            } else {
+                wait = Some(earliest([wait.flatten(), until, hedge_at]));
             }
         }
         wait
@@ -168,7 +185,8 @@ impl Search {
         for inquiry in
             self.inquiries.iter_mut().filter(|it| may_lead(it) || it.is_inexact() && target == Some(it.group))
         {
-            (inquiry.stage, asks) = (Stage::ToAsk, true);
+            inquiry.ask();
+            asks = true;
         }
         asks
     }

@@ -172,11 +172,15 @@ impl Machine {
     /// Each primary hears only of its own disks. It would say of another group's that they are gone.
     pub(super) fn report_unreachable(&mut self, disks: &[(NamespaceId, Address)]) {
         for (number, group) in self.groups.iter_mut().enumerate() {
+            let is_its_own = |(disk, _): &&(_, _)| self.disks.get(disk).copied().unwrap_or(0) == number;
+            let its_own = Vec::from_iter(disks.iter().filter(is_its_own).cloned());
+            if !std::mem::replace(&mut group.has_unreachable, !its_own.is_empty()) && its_own.is_empty() {
+                continue;
+            }
             if self.process.transfers.nodes.is_shut_out() {
                 group.masters.tell(Request::ShutOut, &mut self.process.effects);
             }
-            let its_own = disks.iter().filter(|(disk, _)| self.disks.get(disk).copied().unwrap_or(0) == number);
-            group.masters.tell(Request::Unreachable(its_own.cloned().collect()), &mut self.process.effects);
+            group.masters.tell(Request::Unreachable(its_own), &mut self.process.effects);
         }
     }
 }

@@ -62,7 +62,7 @@ impl Work {
             Self::Removal(removal) => removal.part(from).expect("a part that has ended has forgotten its requests"),
             Self::Search(search) => {
                 let answer = if let Reply::Probed(answer) = reply { Some(answer) } else { None };
-                search.replied(process.now, groups, from, answer);
+                search.replied(process.now, groups, (from, id), answer);
                 return Ok(());
             }
         };

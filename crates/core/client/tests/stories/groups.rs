@@ -153,7 +153,7 @@ fn only_its_own_group_hears_that_a_disk_is_out_of_reach_or_is_lent() {
         Request::Unreachable(disks) => Some((sent.master, disks.len())),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(reports), [(0, 0), (10, 1)]);
+    assert_eq!(Vec::from_iter(reports), [(10, 1)]);
 
     stage.machine.lend_in(1);
     stage.machine.set_own_disk(Some(9.into()));
@@ -219,18 +219,61 @@ fn a_frozen_group_is_awaited_once_and_is_back_when_it_answers_in_time() {
     // Little could be gained by waiting for the first of these.
     assert_eq!(choose(&mut stage, &[None, Some(98)]), (1, 3));
     assert_eq!(choose(&mut stage, &[None, Some(10)]), (1, 47));
+    let mut waited = 0;
     for _ in 0..1000 {
-        assert_eq!(choose(&mut stage, &[None, Some(10)]), (1, 0));
+        waited += choose(&mut stage, &[None, Some(10)]).1;
         stage.wait_ms(10);
     }
+    assert_eq!(waited, 3, "the master that had not been asked gets one short trial");
     assert!(stage.sent.len() < 20, "a late master is sent nothing more");
     answer_probes(&mut stage, &[Some(90), None]);
-    choose(&mut stage, &[Some(90), Some(10)]);
+    let call = stage.start(Call::Choose { keys: keys(100) });
+    answer_probes(&mut stage, &[None, Some(10)]);
+    stage.wait_ms(2);
+    answer_probes(&mut stage, &[Some(90), Some(10)]);
+    assert_eq!(chosen(&stage, call).unwrap().source, 0);
     let call = stage.start(Call::Choose { keys: keys(100) });
     answer_probes(&mut stage, &[None, Some(10)]);
     stage.wait_ms(40);
     answer_probes(&mut stage, &[Some(90), Some(10)]);
     assert_eq!(chosen(&stage, call).unwrap().source, 0);
+}
+
+#[test]
+fn one_frozen_master_does_not_leave_its_group_out() {
+    let mut stage = with_groups(2);
+    let call = stage.start(Call::Choose { keys: keys(300) });
+    answer_probes(&mut stage, &[None, Some(10)]);
+    let frozen = stage.next();
+    stage.wait_ms(20);
+    let second = stage.next();
+    assert!(second.master != frozen.master && second.request == frozen.request);
+    // The first answer leaves some keys to ask about again, and the late one must not be taken for that.
+    let few = Reply::Probed(Probed { held: 6, capacity: 1 << 30, recent_writes: 1 << 20 });
+    stage.reply(&second, few.clone());
+    stage.reply(&frozen, few);
+    answer_probes(&mut stage, &[Some(220), Some(10)]);
+    assert_eq!(chosen(&stage, call).map(|it| (it.source, it.matched)), Some((0, 220)));
+}
+
+#[test]
+fn a_group_that_stays_slow_delays_one_choice_much() {
+    let mut stage = with_groups(2);
+    let (mut owed, mut waits) = (Vec::<(Time, Sent)>::new(), Vec::new());
+    let mut calls = Vec::new();
+    for millisecond in 0..20_000 {
+        calls.extend((millisecond % 170 == 0).then(|| (stage.start(Call::Choose { keys: keys(60) }), millisecond)));
+        answer_probes(&mut stage, &[None, Some(10)]);
+        owed.extend(stage.sent.drain(..).map(|sent| (stage.now + Duration::from_millis(80), sent)));
+        for (_, sent) in Vec::from_iter(owed.extract_if(.., |(due, _)| *due <= stage.now)) {
+            stage.reply(&sent, Reply::Probed(Probed::default()));
+        }
+        waits.extend(
+            calls.extract_if(.., |(call, _)| stage.result(*call).is_some()).map(|(_, began)| millisecond - began),
+        );
+        stage.wait_ms(1);
+    }
+    assert!(waits.len() > 100 && waits[0] == 50 && waits[1..].iter().all(|&wait| wait <= 3), "{waits:?}");
 }
 
 #[test]
