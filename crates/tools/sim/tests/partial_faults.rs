@@ -15,6 +15,11 @@ fn holds_only_with(guard: Guard, fault: PartialFault, harm: &str) {
 }
 
 #[test]
+fn a_shared_prompt_is_copied_off_a_node_that_workers_cannot_reach() {
+    holds_only_with(Guard::IllDisksAreCovered, PartialFault::UnreachableNode, "shared prompt");
+}
+
+#[test]
 fn a_shared_prompt_that_cannot_be_copied_is_saved_again() {
     holds_only_with(Guard::CutOffDisksAreHidden, PartialFault::CutOffNode, "missed or were late");
 }
@@ -22,6 +27,21 @@ fn a_shared_prompt_that_cannot_be_copied_is_saved_again() {
 #[test]
 fn one_workers_word_changes_no_value() {
     holds_only_with(Guard::OneClientHidesNothing, PartialFault::CutOffForOneWorker, "was replaced");
+}
+
+#[test]
+fn a_starved_node_is_covered() {
+    holds_only_with(Guard::IllDisksAreCovered, PartialFault::StarvedNode, "missed or were late");
+}
+
+#[test]
+fn a_starved_node_gets_few_puts() {
+    holds_only_with(Guard::IllDisksGetLess, PartialFault::StarvedNode, "starved node took");
+}
+
+#[test]
+fn an_announced_stop_costs_a_shared_prompt_no_load() {
+    holds_only_with(Guard::IllDisksAreCovered, PartialFault::AnnouncedStop, "shared prompt");
 }
 
 #[test]

@@ -84,7 +84,6 @@ enum Outcome {
 
 impl Extras {
     /// Copies this disk's lately read and saved objects at once, since it is slow, unreachable or about to restart. Call it again while that lasts.
-    #[allow(dead_code)]
     pub fn cover(&mut self, now: Time, disk: NamespaceNumber) {
         if self.covered.insert(disk, now + COVER_LASTS).is_none() {
             self.due.insert(disk);
@@ -182,7 +181,6 @@ impl Extras {
 
 impl Copies {
     /// Whether [`Extras::cover`] has done what it can for this disk.
-    #[allow(dead_code)]
     pub fn is_covered(&self, disk: NamespaceNumber) -> bool {
         self.extras.candidates.get(&disk).is_none_or(Candidates::is_empty) && self.jobs.count(Queue::Extras(disk)) == 0
     }

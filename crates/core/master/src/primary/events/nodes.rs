@@ -118,7 +118,7 @@ impl Primary {
                 self.openings.ponged(cx, namespaces, &mut self.sweeps, number, ping);
             }
             (NodeMessage::Stopping, Some(number)) => {
-                let is_done = self.placement.health.stopping(cx.now, number);
+                let is_done = self.placement.health.stopping(cx.now, number) && self.copies.is_covered(number);
                 cx.out.order(link, id, NodeOrder::Covering { is_done });
             }
             (NodeMessage::Witnessed(mark), Some(_)) => self.witnesses.witnessed(catalog, id, mark),
