@@ -701,6 +701,10 @@ impl Task for Load {
     }
 
     fn give_up(&mut self, cx: &mut Context, cause: Option<Cause>) -> Outcome {
+        // The node that held the load up may never finish a read, late or not.
+        if let Some(&first) = self.reading.first().filter(|_| cause.is_none() && self.goal == Goal::Bytes) {
+            self.slots[first].report_slow(cx, self.slots.keys[first], 0);
+        }
         self.end_all(cx, cause);
         self.outcome(cx)
     }

@@ -24,6 +24,9 @@ use crate::{Failure, Sign};
 /// Several missed ticks. A node this quiet holds up no other, and is given up if it fell silent before, unless it
 /// [has a second chance](Node::has_second_chance).
 const QUIET_AFTER: Duration = Duration::from_millis(200);
+/// A node that has been quiet for this long has stalled. A starved one is as quick as any between its stalls, so each is remembered.
+const STALL: Duration = TRANSFER_TICK.saturating_mul(2);
+const STALLS_ARE_REMEMBERED_FOR: Duration = Duration::from_secs(30);
 /// The least time between two pings. A node that can't be reached gets them until nothing has wanted it for
 /// [`FORGET_AFTER`].
 const PROBE_PERIOD: Duration = Duration::from_secs(1);
@@ -96,6 +99,7 @@ struct Node {
     /// What it last said that a byte takes. Zero if it has never had a queue.
     micros_per_byte: f64,
     quiet_for: Duration,
+    last_stall: Option<Time>,
     /// It fell silent or ignored a ping, and has answered none since.
     is_silent: bool,
     /// The disks of the transfers that its silence ended. They are reported if it ignores the next session too, though no
@@ -156,6 +160,9 @@ impl Node {
     /// For a node with transfers. One that is unreachable is left to [`Nodes::probe`] to ping.
     fn tick(&mut self, now: Time, is_unreachable: bool) -> Option<Action> {
         self.quiet_for += TRANSFER_TICK;
+        if self.quiet_for >= STALL {
+            self.last_stall = Some(now);
+        }
         let needs_proof = mem::take(&mut self.is_slow) || self.is_silent;
         let waited = self.quiet_for.max(self.ping_ignored_for.unwrap_or_default());
         if self.is_silent && (self.quiet_for >= self.patience() || self.ping_ignored_for >= Some(QUIET_AFTER)) {
@@ -193,6 +200,12 @@ impl Nodes {
     /// free, since asking it costs only a round trip.
     pub fn backlog(&self, now: Time, address: &Address) -> Duration {
         self.doubt(address) + self.nodes.get(address).map_or(Duration::ZERO, |node| node.busy_until - now)
+    }
+
+    /// What to add to a node's expected wait, when there is a choice of copies.
+    pub fn risk_of_stall(&self, now: Time, address: &Address) -> Duration {
+        let last = self.nodes.get(address).and_then(|node| node.last_stall);
+        if last.is_some_and(|at| now - at < STALLS_ARE_REMEMBERED_FOR) { STALL } else { Duration::ZERO }
     }
 
     fn doubt(&self, address: &Address) -> Duration {

@@ -111,7 +111,7 @@ impl Slot {
             let wait = nodes.expected(&copy.address, bytes.end - bytes.start).max(nodes.backlog(cx.now, &copy.address));
             (
                 Some(copy.namespace) != cx.own_disk,
-                wait.as_millis() / TIE_MILLIS,
+                (wait + nodes.risk_of_stall(cx.now, &copy.address)).as_millis() / TIE_MILLIS,
                 !copy.rack.is_near(cx.rack),
                 shuffled(copy, salt),
             )
@@ -124,13 +124,14 @@ impl Slot {
         if piece.moves >= self.stored.as_ref()?.copies.len() {
             return None;
         }
-        let wait = |copy: &CopyAt| cx.transfers.nodes.backlog(cx.now, &copy.address);
+        let nodes = &cx.transfers.nodes;
+        let wait = |copy: &CopyAt| nodes.backlog(cx.now, &copy.address) + nodes.risk_of_stall(cx.now, &copy.address);
         let others = self.usable_copies().filter(|&copy| Some(copy) != piece.copy());
         let best = others.min_by_key(|copy| (wait(copy), shuffled(copy, salt)))?;
         backlog.is_worse_than(wait(best)).then_some(best)
     }
 
-    /// Tells the primary that the copy from which a piece is being read can't keep up, for `status`.
+    /// Tells the primary that the copy from which a piece is being read can't keep up.
     pub fn report_slow(&self, cx: &mut Context, key: KeyDigest, piece: usize) {
         if let Some(copy) = self.pieces[piece].copy() {
             cx.masters.tell_slow(cx.now, (key, copy.namespace), cx.effects);

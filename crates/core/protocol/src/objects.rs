@@ -27,7 +27,7 @@ pub enum Request {
     /// Removes the key, and no other block of its run, only if it holds `object`, so a resend can't remove a later put. With `None`, only asks what
     /// it holds. Answered by [`Reply::Removed`].
     Remove { key: KeyDigest, object: Option<ObjectId> },
-    /// Nodes refused reads of these copies, or could not finish them in time. A hint for `status`. Not answered.
+    /// Nodes refused reads of these copies, or could not finish them in time. A hint for the disks' health. Not answered.
     Slow(Vec<(KeyDigest, NamespaceId)>),
     /// This client can't connect to these disks' nodes at these addresses. A hint for placement. Answered only with
     /// [`Reply::Away`], if any are.
