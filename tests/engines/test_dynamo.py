@@ -40,7 +40,7 @@ def fleet(cluster):
     model, options = models.llama(folder / "model"), {"masters": cluster.masters, **PATIENT}
     flags = (*FLAGS, "--lora-modules", f"tuned={models.adapter(folder / 'adapter', seed=1)}")
     events = json.dumps({"enable_kv_cache_events": True, "endpoint": f"tcp://*:{port}"})
-    small = ("--kv-events-config", events, "--max-model-len", "640", "--num-gpu-blocks-override", "24")
+    small = ("--kv-events-config", events, "--max-model-len", "640", "--num-gpu-blocks-override", "48")
     indexer = Indexer(folder / "indexer.log", endpoint)
     try:
         with together(
@@ -58,7 +58,9 @@ def test_the_indexer_knows_a_prompt_that_only_the_cluster_still_has(fleet):
     indexer, first, _, _ = fleet
     first.complete(saved := tokens(0, 520), max_tokens=1)
     first.complete(unsaved := tokens(1, 520), max_tokens=1, kv_transfer_params={"max_offload_tokens": 0})
-    first.complete(last := tokens(2, 630), max_tokens=1)
+    for seed in range(5, 8):
+        first.settle()
+        first.complete(last := tokens(seed, 630), max_tokens=1)
     wait_for(lambda: indexer.matches(last)[0], "the last prompt's events")
     gpu, stored = wait_for(lambda: (it := indexer.matches(saved))[1] == 512 and it, "the first prompt's")
     assert gpu < 128
