@@ -19,6 +19,7 @@ mod operators;
 mod pins;
 mod placement;
 mod plans;
+mod probes;
 mod prompts;
 mod puts;
 mod queue;
