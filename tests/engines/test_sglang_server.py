@@ -282,3 +282,14 @@ def test_a_router_follows_the_local_cache_of_two_ranks(options, tmp_path):
         shared = {name: options[name] for name in ["masters", "tenant", "local_cache", "local_cache_size"]}
         with kvkeep.Client(**shared) as neighbour:
             wait_for(has_left, "other objects to push it out")
+
+
+@not_in("0.", "it publishes no events of a backend's")
+def test_a_router_hears_of_what_the_cluster_has(options, tmp_path):
+    tiny_model().save_pretrained(model := tmp_path / "model")
+    router = Router(endpoint := f"ipc://{tmp_path}/events")
+    flags = ["--kv-events-config", json.dumps({"publisher": "zmq", "endpoint": endpoint})]
+    with running(Sglang(tmp_path / "log", model, options | {"announce_saves": True}, *flags)) as (server,):
+        server.fill(tokens(0, LENGTH))
+        wait_for(lambda: len(router.holds("DISK")) == LENGTH // PAGE, "the prompt to be announced")
+        assert router.holds("DISK") == router.holds("GPU")

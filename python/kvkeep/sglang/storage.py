@@ -114,6 +114,8 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
                 # It only numbers the pages, whose bytes are all in other pools.
                 self._store.settings.require_experimental("DeepSeek V4's compressed pools")
             else:
+                if older.IS_OLDER and host_pool_name == "swa":
+                    self._store.settings.require_experimental("sliding windows under SGLang 0.5")
                 name, model = str(host_pool_name), self._model.served_name
                 self._pools[host_pool_name] = Pool(
                     name, host_pool, self._config, model, self._kv_type, self._model.rank
