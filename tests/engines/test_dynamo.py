@@ -69,6 +69,7 @@ def test_the_indexer_knows_a_prompt_that_only_the_cluster_still_has(fleet):
 
 
 def test_a_server_says_how_much_of_a_prompt_the_cluster_has(fleet):
+    """The second has served no request when it is first asked."""
     _, first, second, stranger = fleet
     prompt = tokens(3, 400)
     for fields in {"cache_salt": "alice"}, {"model": "tuned"}:

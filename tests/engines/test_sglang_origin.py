@@ -11,7 +11,7 @@ import torch
 import transformers
 from harness import byte_tokenizer, free_port, tiny_model, tokens
 from safetensors.torch import load_file, save_file
-from sglang_harness import LENGTH, PAGE, Sglang, running
+from sglang_harness import LENGTH, PAGE, Sglang, not_in, running
 
 
 def serve(folder, model, options, **flags):
@@ -97,6 +97,7 @@ def save_gemma3(path):
     transformers.Gemma3Processor(pictures, tokenizer, image_seq_length=16).save_pretrained(path)
 
 
+@not_in("0.", "it gives this model no pool for its windows")
 def test_no_hit_ends_inside_an_image_whose_tokens_see_each_other(options, tmp_path):
     from PIL import Image
 

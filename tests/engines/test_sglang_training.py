@@ -11,7 +11,7 @@ import torch
 import transformers
 from harness import tiny_model, tokens, wait_for
 from inputs_review import assert_reviewed, sglang_inputs
-from sglang_harness import LENGTH, Sglang, running
+from sglang_harness import LENGTH, Sglang, not_in, running
 
 
 def generate(server, prompt, count=4, **fields):
@@ -85,6 +85,7 @@ def test_an_update_in_a_pause_flushes_whatever_the_requests_have_looked_up(optio
         server.assert_hit(stored, answer)
 
 
+@not_in("0.5.21", "it does not page experts out")
 def test_experts_that_are_paged_out_are_in_the_keys(options, tmp_path):
     (model := experts_model()).save_pretrained(tmp_path / "base")
     model.save_pretrained(tmp_path / "twin")

@@ -8,8 +8,11 @@ import sys
 from pathlib import Path
 
 import pytest
-import vllm_models as models
 from harness import _list_as_vllm, vllm_environment
+
+os.environ |= vllm_environment(threads=1)
+
+import vllm_models as models
 from qualifying import qualify
 from test_vllm_qualify import WRONG_BLOCKS, failures
 from test_vllm_requests import SEEDS, Engine, prompt_of

@@ -65,6 +65,8 @@ class Tracker:
         #: The requests for which a step changes nothing here. A full batch's records are too many to visit each time.
         self._plain: set[str] = set()
         self._is_asked = False
+        #: Whether the last key space is a fair guess. vLLM's server asks the workers harmless things as it starts.
+        self._is_likely_unchanged = False
         self._off: State | None = None
         if reason := why_not_cached(config) or why_nans_go_unseen(config, has_marks):
             self.turn_off(f"the model has {reason}")
@@ -148,8 +150,9 @@ class Tracker:
         return Names(self._config, request, self._chunk_tokens, adapter, self.weights.inheritance.own)
 
     def names_of(self, prompt: Any, lora: Any) -> Names | None:
-        """Those that a request for this prompt would get now, unless it would not be cached."""
-        if self._off or not (self.weights.settled and self.weights.may_be_cached):
+        """Those that a request for this prompt is likely to get, if it would be cached. Load nothing by them."""
+        is_known = self._is_likely_unchanged and len(self.weights.workers) == self.weights.worker_count
+        if self._off or not (is_known and self.weights.may_be_cached):
             return None
         adapter = self._adapters.expected_digest(lora) if lora else None
         return None if lora and adapter is None else self.names(prompt, adapter)
@@ -182,7 +185,9 @@ class Tracker:
         """Weights that are in the middle of an update, or asleep, are left alone until something needs them."""
         is_needed, self._is_asked = scheduled or self._is_asked or not self.weights.workers, False
         self._has_only_stepped |= bool(scheduled) and self.barrier is not None and not self._is_embedded
-        return bool(is_needed) and self.weights.start_inspection()
+        has_started = bool(is_needed) and self.weights.start_inspection()
+        self._is_likely_unchanged |= has_started
+        return has_started
 
     def update(self, report: Report) -> None:
         if report.fault:
@@ -286,6 +291,7 @@ class Tracker:
         if not leaves_weights_alone(method):
             self._suspect()
         if not leaves_cache_alone(method):
+            self._is_likely_unchanged = False
             self._provenance.cache_lost(self.requests.values())
         return call(method, *args, **kwargs)
 
