@@ -30,7 +30,9 @@ from sglang.srt.server_args import ServerArgs
 
 from kvkeep import Status
 from kvkeep.adapter.identity import Unsupported
+from kvkeep.adapter.tensors import digest_each
 from kvkeep.sglang import untested
+from kvkeep.sglang.heads import Rank, merge, pieces_of
 from kvkeep.sglang.identity import describe_arguments, describe_rank, why_not_cached
 from kvkeep.sglang.resending import Resending
 
@@ -347,3 +349,23 @@ def test_a_patch_in_any_of_the_engines_files_counts():
 
     assert key(None) == key(None) != key(2) == key(2) != key(3)
     assert key(None, named=False) == key(None, named=False) != key(2, named=False) != key(2, named=False)
+
+
+def merged_digests(whole, ranks, name="w13_weight", order=None):
+    """`whole` joins two tensors along its second dimension, and each rank has its share of both."""
+    shares = [
+        torch.cat(halves, 1) for halves in zip(*(half.chunk(ranks, 1) for half in whole.chunk(2, 1)), strict=True)
+    ]
+    tensors = [{f"experts.{name}": shares[share], "norm.weight": torch.ones(4)} for share in order or range(ranks)]
+    return merge([digest_each(pieces_of(torch.nn.Module(), it, Rank(n, ranks, 1))) for n, it in enumerate(tensors)])
+
+
+def test_the_ranks_weights_have_one_digest_at_any_parallelism_and_only_if_they_are_equal():
+    whole = torch.randn(2, 128, 4)
+    expected = merged_digests(whole, 1)
+    assert expected and [merged_digests(whole, ranks) for ranks in (2, 4, 8)] == [expected] * 3
+    assert merged_digests(whole, 2, order=[1, 0]) not in (expected, None)
+    assert merged_digests(whole, 2, name="shared_out_in_an_unknown_way") is None
+    for row in range(0, 128, 7):
+        (changed := whole.clone())[1, row, 3] += 1
+        assert merged_digests(changed, 4) not in (expected, None)

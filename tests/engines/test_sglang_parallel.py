@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+import torch
 from harness import PATIENT, Cluster, tiny_model, tokens, wait_for
 from sglang_harness import HIT, LENGTH, PAGE, Sglang, running
 
@@ -26,7 +27,8 @@ def cluster(tmp_path_factory):
 def servers(cluster):
     tiny_model(num_key_value_heads=4).save_pretrained(model := cluster.folder / "model")
     options, flags = {"masters": cluster.masters, **PATIENT}, ("--hicache-mem-layout", "page_head", "--tp-size")
-    started = (Sglang(cluster.folder / f"{n}.log", model, options, *flags, n, PAGE_HEAD="1") for n in "12")
+    switch = str(cluster.folder / "swap heads")
+    started = (Sglang(cluster.folder / f"{n}.log", model, options, *flags, n, PAGE_HEAD=switch) for n in "12")
     with running(*started) as servers:
         yield servers
 
@@ -37,11 +39,16 @@ def blocks_by_group(cluster):
     return [sum(json.loads(extent)["blocks"] for extent in dump.splitlines()) for dump in dumps]
 
 
-def test_each_hits_what_the_other_saved(servers):
+def test_each_hits_what_the_other_saved(servers, cluster):
     for saver, loader in servers, servers[::-1]:
         expected = saver.fill(prompt := tokens(next(SEEDS), LENGTH), PAGES)
         loader.assert_hit(prompt, expected)
         assert loader.state() == ("sharing", "none")
+    (switch := cluster.folder / "swap heads").touch()
+    loader.flush()
+    loaded, answer = loader.ask(prompt)
+    switch.unlink()
+    assert (loaded, torch.allclose(answer, expected, atol=2e-3, rtol=0)) == (HIT, False)
 
 
 def test_conversations_behind_one_system_prompt_spread_and_stay_whole(servers, cluster):

@@ -33,6 +33,7 @@ from kvkeep.adapter import code
 from kvkeep.adapter.costs import GRACE_S
 from kvkeep.adapter.counters import counters
 from kvkeep.adapter.facts import BuiltModelFacts
+from kvkeep.adapter.heads import sizes_of_rank, without
 from kvkeep.adapter.identity import Keyspace, Unsupported
 from kvkeep.adapter.joined import Joined
 from kvkeep.adapter.pages import Pages, _copy
@@ -658,6 +659,21 @@ def test_each_fact_of_a_worker_makes_another_key(config):
     config.parallel_config.cp_kv_cache_interleave_size = 32
     keys.append(key(max_tp_shards=1))
     assert len(set(keys)) == len(keys)
+
+
+def test_a_size_that_follows_from_the_parallelism_counts_once_it_is_changed():
+    def digest(model, sizes):
+        (facts := BuiltModelFacts(identity.HARMLESS)).add_model("model", model)
+        return without(facts.values, sizes)
+
+    models = [torch.nn.Sequential(torch.nn.Identity()) for _ in range(2)]
+    for ranks, model in enumerate(models, 1):
+        vars(model[0]).update(tp_size=ranks, num_heads=8 // ranks, sliding_window=64)
+    sizes = [sizes_of_rank({"model": model}) for model in models]
+    assert digest(models[0], sizes[0]) == digest(models[1], sizes[1])
+    models[1][0].num_heads = 2
+    assert digest(models[0], sizes[0]) != digest(models[1], sizes[1])
+    assert not any("sliding_window" in path for path in sizes[0])
 
 
 def connect(config, options, kv_cache):

@@ -31,7 +31,7 @@ def start(cluster, name):
 @pytest.fixture(scope="module")
 def server(cluster):
     # An object has many layers and many chunks, as with a real model.
-    models.llama(cluster.folder / "model", num_hidden_layers=30 * PARTS)
+    models.llama(cluster.folder / "model", num_hidden_layers=30, head_dim=64 * PARTS)
     # Without one, vLLM logs a traceback of its own.
     byte_tokenizer().save_pretrained(cluster.folder / "model")
     with start(cluster, "vllm.log") as server:

@@ -48,6 +48,7 @@ def test_checkpoints_whose_files_are_touched_during_the_start(tmp_path, options)
         settle(first)
         assert second.ask(PROMPT)[1] == 0
         assert "model.safetensors changed after the engine started" in second.log()
+        assert second.state() == ("alone", "unidentified_weights")
         answer, loaded = first.ask(PROMPT)
         assert loaded == 1024
         assert_same(answer, expected)

@@ -38,8 +38,8 @@ _GPU_BUFFER_BYTES = 16 << 20
 Mover: TypeAlias = "HostMover | StagedMover"
 
 
-def mover_for(store: Store, device: torch.device, object_bytes: int) -> Mover:
-    return HostMover(store) if device.type == "cpu" else StagedMover(store, device, object_bytes)
+def mover_for(store: Store, device: torch.device, object_bytes: int, parts: int = 1) -> Mover:
+    return HostMover(store) if device.type == "cpu" else StagedMover(store, device, object_bytes, parts)
 
 
 def _whole_objects(size: int, object_bytes: int) -> int:
@@ -174,15 +174,19 @@ class _Lanes:
 
 
 class StagedMover:
-    """As `HostMover`, for one GPU, and objects of up to `object_bytes`. It takes all of its buffers at the start."""
+    """As `HostMover`, for one GPU, and objects of up to `object_bytes`. It takes all of its buffers at the start.
 
-    def __init__(self, store: Store, device: torch.device, object_bytes: int) -> None:
+    A chunk of several `parts` takes as many saves, each of which holds a lane. So there are then more, smaller lanes.
+    """
+
+    def __init__(self, store: Store, device: torch.device, object_bytes: int, parts: int = 1) -> None:
         self._store = store
         size = _whole_objects(_GPU_BUFFER_BYTES, object_bytes)
         for_loads = [_GpuBuffer(device, size) for _ in range(_LOAD_GPU_BUFFERS)]
         self._loads = _Lanes(device, _LOAD_LANES, _whole_objects(_LOAD_BATCH_BYTES, object_bytes), for_loads)
         for_saves = [_GpuBuffer(device, size)]
-        self._saves = _Lanes(device, _SAVE_LANES, _whole_objects(_SAVE_BATCH_BYTES, object_bytes), for_saves)
+        batch_bytes = _whole_objects(_SAVE_BATCH_BYTES // parts, object_bytes)
+        self._saves = _Lanes(device, _SAVE_LANES * parts, batch_bytes, for_saves)
 
     @never_raises(0)
     def load(

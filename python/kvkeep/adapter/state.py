@@ -28,9 +28,8 @@ class State(Enum):
     STOPPED = "off", "restart_needed"
     FAILED = "off", "internal_error"
 
-    @property
-    def is_off(self) -> bool:
-        return "off" in self.value
+    def __init__(self, state: str, reason: str) -> None:
+        self.is_off = state == "off"
 
     def given_masters(self, are_available: bool) -> State:
         return self if are_available or self.is_off else State.UNREACHABLE

@@ -12,7 +12,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
-from ..adapter.errors import never_raises, warn_once
+from ..adapter.errors import warn_once
 from ..adapter.intercept import Watch
 from .groups import Group
 from .messages import Block, Dependence, Plan
@@ -73,7 +73,6 @@ class Marks:
     def abandon_step(self) -> None:
         self._written = []
 
-    @never_raises(None)
     def end_step(self) -> None:
         written, self._written = self._written, []
         for before, blocks in written:

@@ -62,6 +62,7 @@ class Tracked:
     #: Objects that are waiting for room among the held blocks, or for the end of an outage.
     put_off_objects: int = 0
     _sent: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
+    _found: Found | None = None
     _has_failed_load: bool = False
     _progress: tuple[int, bool] = (0, False)
 
@@ -80,11 +81,13 @@ class Tracked:
 
     @property
     def found(self) -> Found | None:
-        return self.lookup.found.result() if self.lookup and self.lookup.found.done() else None
+        if self._found is None and self.lookup and self.lookup.found.done():
+            self._found = self.lookup.found.result()
+        return self._found
 
     @property
     def route(self) -> Route:
-        return self.lookup.route if self.lookup else Route()
+        return found.route if (found := self.found) else Route()
 
     @property
     def assumed_adapter(self) -> Adapter | None:

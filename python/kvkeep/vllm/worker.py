@@ -18,6 +18,7 @@ import torch
 from ..adapter.counters import counters
 from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace, Unsupported
+from ..adapter.load_clock import Measurement
 from ..adapter.pages import DISCARD, HostMover, Pages, stack_layers
 from ..adapter.settings import Settings
 from ..adapter.staging import Mover, mover_for
@@ -62,7 +63,9 @@ class Worker:
         self._loads: dict[str, tuple[Load, _Moves]] = {}
         self._planned_saves: dict[int, Save] = {}
         self._saves: dict[int, _Moves] = {}
-        self._report = Report()
+        #: For the next report.
+        self._ended_saves: list[int] = []
+        self._timings: list[Measurement] = []
         self._finished_to_step = 0
 
     def register(self, tensors: dict[str, torch.Tensor]) -> None:
@@ -87,7 +90,7 @@ class Worker:
         sizes = (spec.block_size for group in self._cache.kv_cache_groups for spec in layer_specs(group).values())
         chunk_tokens = max(CHUNK_TOKENS, math.lcm(*block_tokens.values(), *sizes))
         largest = max(parts[0].pages.page_bytes * (chunk_tokens // block_tokens[n]) for n, parts in self._parts.items())
-        self._mover = mover_for(self._store, pages[0].device, largest)
+        self._mover = mover_for(self._store, pages[0].device, largest, max(map(len, self._parts.values())))
 
     def finish(self, last_step: int | None = None) -> None:
         """Returns once no transfer touches the KV cache. None will start for the plans up to `last_step` either."""
@@ -130,7 +133,7 @@ class Worker:
         # vLLM takes the counters next, and no step may follow the one that reports the last save.
         for number in [number for number, moves in self._saves.items() if _have_ended(moves)]:
             del self._saves[number]
-            self._report.saves.append(number)
+            self._ended_saves.append(number)
         finished = {request_id for request_id, (_, moves) in self._loads.items() if _have_ended(moves)}
         failed, blocks = set(), set[int]()
         for request_id in finished:
@@ -144,13 +147,14 @@ class Worker:
             else:
                 blocks.update(block for run in lost for block in run)
         if finished:
-            self._report.loads += self._store.load_clock.take_totals()
+            self._timings += self._store.load_clock.take_totals()
         return finished, failed, blocks - {DISCARD}
 
     def take_report(self) -> Report | None:
-        self._report.spoilt_blocks |= self._marks.take_spoilt()
-        report, self._report = self._report.aggregate(self._inspector.take_report()), Report()
-        return None if report == self._report else report
+        report = self._inspector.take_report()
+        report.saves, report.loads, report.spoilt_blocks = self._ended_saves, self._timings, self._marks.take_spoilt()
+        self._ended_saves, self._timings = [], []
+        return report if any(vars(report).values()) else None
 
     def end_threads(self) -> None:
         """Returns once no transfer touches the KV cache, whatever state the records are in."""
