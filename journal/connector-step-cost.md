@@ -1,0 +1,57 @@
+# What the vLLM connector costs a step
+
+## A shared prefix
+
+A study of 0.5.0 (model-written) asked for 16 samples of a cached prompt of 1,024 tokens, and saw it loaded 16 times: 348 to 377 MB, in 68% of the KV cache. vLLM hashes a load's blocks only when the load has ended.
+
+The study's patch made a request wait while any parked request loaded its next chunk. Reading it showed three faults, which `shared_loads.py` avoids:
+
+| Fault | Rule |
+|---|---|
+| A request that shares one chunk of system prompt would wait for another's whole history | It waits only if it needs an eighth of that load or more |
+| Windows and states are loaded only for the point where the leader resumes. Requests that branch earlier would wait in a row, each for nothing | A hybrid waits only for a load that ends within its own prompt |
+| If loads fail, or vLLM hashes the blocks differently (two names for one LoRA adapter), N requests would wait N deadlines | A request waits again only if its last wait brought what it expected |
+
+One wait for each request was considered too. It fails for nested prefixes: all wait for the system prompt, and each group of samples then loads its own prompt 16 times.
+With SmolLM2-135M, 16 samples now load 1,024 tokens and 23.6 MB, on one rank and on three (one run each).
+
+## The step
+
+`tests/engines/bench_steps.py` runs 128 requests through 64 narrow layers, with one save in each step, and takes each call's CPU on its own thread. A chunk has 1 MiB, the least that the CPU's kernels allow.
+
+@@TABLE
+
+**Guessed wrongly: that the study had counted everything.** vLLM calls `allocate_slots` for each running request, and three of our wrappers sat on it. They took 0.59 ms a step. One plain wrapper now passes running requests straight on.
+
+What each change gained, in single runs at a load average of 50 to 120, in ms:
+
+| Change | Before | After |
+|---|---|---|
+| Plan saves only for requests that end a chunk, and skip the origin's checks for plain ones | 1.25 | 0.43 |
+| Keep those two facts in a dict and a set, so that no request's record is touched | 0.43 | 0.31 |
+| One wrapper of `allocate_slots` | 0.59 | 0.11 |
+| One gather of all layers for the NaN scan | 2.73 | 0.83 |
+| On a CPU, scan in place as integers | 0.83 | 0.41 |
+| One gather for the canary's marks, three times a save | 0.49 | 0.33 |
+| Read the marks once, after the copy, and on a CPU with no call to torch | 0.33 | 0.13 |
+
+The checks before a read now only compare addresses. That is no weaker: a cleared mark stays cleared until it is planted again, which first waits for the saves.
+
+**The limit.** All of this runs with cold caches, after a forward pass. An empty hook then takes 3 to 10 µs, and reading 1 MiB once took 0.26 ms. So a gather (0.86 ms with its maximum, 0.64 with a sum) could never meet the target on a CPU.
+On a GPU the scan is about eight calls to torch, whatever the number of layers. No GPU has run it.
+
+**What stands in the way.** Two thirds of the step is one save's planning, hand-over and release: about 40 small functions, each run once and cold. Planning saves only at every eighth step would share that cost out.
+It was not built. A request that ends in between would need its save planned outside any step, where neither a sleep nor a reset waits for it, and that risks wrong state for 0.2 ms.
+
+**A fault found on the way.** `Joined` kept raw addresses. If a program resized the KV cache's storage, the canary noticed and was planted again, but saves and loads of scattered layers went on using the freed memory (B2460).
+
+## The streaming load
+
+A staged load of 20 batches made 21 lookups, and now makes one (`test_pages.py` counts them). Its time was not measured, as only a GPU takes that path.
+
+## Bugs at run time
+
+The worker's bookkeeping had no guard. Guarding each method would leave requests parked for ever, so `GuardedWorker` keeps its own list of what the worker owes, and reports all of it as failed.
+
+`tests/engines/survey_bugs.py` makes each function that a running connector calls raise, one to an engine. Of 346, 306 left every answer right, and none gave a wrong one. It found one endless loop, in which a load that could not be planned was asked for again.
+The other 39 are the guards themselves, the methods that only pass vLLM's calls on, and the few that keep transfers and their blocks in step. They have no fallback that is simpler than they are, and the script lists them.
