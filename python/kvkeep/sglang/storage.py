@@ -243,7 +243,9 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         skipped = 0 if self._store.settings.keep else max(0, len(earlier) - 1)
         route = self._routes.for_save(extra_info and extra_info.prefix_keys, names, self._lead(keyspace))
         heads = pool.chains(keyspace, earlier) if self._store.has_groups else []
-        is_brought = all(self._routes.bring(head, pool.part_bytes, route.target, deadline) for head in heads)
+        # A copy that can't end in time must leave some for the new pages, which then stay with the source.
+        halfway = (time.monotonic() + deadline) / 2
+        is_brought = all(self._routes.bring(head, pool.part_bytes, route.target, halfway) for head in heads)
         store = self._store.of(route.target if is_brought else route.source)
         heads, parts = pool.chains(keyspace, earlier[skipped:]), pool.pages(len(names), transfer.host_indices)
         may_resend = transfer.name == _KV and self._model.resending and not self._model.resending.has(names)
