@@ -35,6 +35,8 @@ _HARMLESS_TO_SCHEDULER = Harmless(*HARMLESS.patterns, "PreTrainedConfig._*_imple
 _FOLLOW_FROM_TP = (
     *("parallel_config.tensor_parallel_size", "parallel_config.world_size", ".draft_tensor_parallel_size"),
     *(f"pass_config.{name}" for name in ("fuse_allreduce_rms", "enable_sp", "sp_min_token_num", "fuse_gemm_comms")),
+    # A lone worker runs in the scheduler's process, and writes this there. It sizes only a draft's output layer.
+    "draft_model_config.hf_config.draft_vocab_size",
 )
 
 
