@@ -8,7 +8,7 @@ up at once and take turns, so that a busy machine slows them alike. Every loaded
 
 | System | What it is | Options, after commas |
 |---|---|---|
-| kvkeep | From disk files, with TLS | clear, encrypt, streams=N, disks=N, build=FOLDER |
+| kvkeep | From disk files, with TLS | clear, encrypt, streams=N, disks=N, masters=1, build=FOLDER |
 | mooncake | From memory, in the clear. See peer.py | tcp, connections=N, workers=N |
 | valkey | From memory, in the clear, with a thread for each connection | connections=N |
 | bare | `kvkeep bench floor`: kvkeep's passes and nothing else. It only loads | streams=N |
@@ -210,6 +210,8 @@ def launch(stack: ExitStack, machine: peer.Machine, *command: str) -> int:
 
 def start_kvkeep(stack: ExitStack, program: str, words: Words, cluster: dict[str, Any], size: int) -> list[int]:
     folder, machines = cluster["dir"], cluster["machines"]
+    for listed in (cluster["masters"], machines["masters"]):
+        del listed[int(words.get("masters", 3)) :]
     common = [f"--masters={','.join(cluster['masters'])}", f"--credentials={cluster['credentials']}", "--log=error"]
     for number, machine in enumerate(machines["masters"]):
         flags = [f"--listen={machine['ip']}:{PORT}", f"--dir={folder}/master-{number}"]

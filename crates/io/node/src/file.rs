@@ -47,6 +47,8 @@ pub(crate) struct DiskFile {
     direct: Option<File>,
     /// As it was opened. `None` for a device.
     length: Option<u64>,
+    /// A file on tmpfs, which is read as quickly as memory is copied.
+    pub is_in_memory: bool,
     /// Where its I/O runs, unless it is in memory, which does not hang.
     threads: Option<OwnTable>,
 }
@@ -117,6 +119,7 @@ impl DiskFile {
             // also let one bad sector fail the reads around it.
             rustix::fs::fadvise(&*disk.file, 0, None, Advice::Random).map_err(io::Error::from)?;
         }
+        disk.is_in_memory = kvkeep_host::is_in_memory(&disk.file) && !is_device(&disk.file)?;
         disk.threads = disk.start_threads(path)?;
         let (formatted, asked) = if is_device(&disk.file)? {
             let asked = size.unwrap_or(disk.metadata().size()?.min(MAX_DISK_BYTES));
@@ -136,7 +139,7 @@ impl DiskFile {
     }
 
     fn start_threads(&self, path: &Path) -> io::Result<Option<OwnTable>> {
-        if kvkeep_host::is_in_memory(&self.file) && !is_device(&self.file)? {
+        if self.is_in_memory {
             return Ok(None);
         }
         let files = Vec::from_iter([&*self.file].into_iter().chain(&self.direct).map(File::as_fd));
@@ -325,7 +328,7 @@ impl DiskFile {
             opened => opened?,
         };
         if kvkeep_host::lock_after_predecessor(&file)? {
-            Ok(Self { file, direct: None, length: None, threads: None })
+            Ok(Self { file, direct: None, length: None, is_in_memory: false, threads: None })
         } else {
             Err(DiskProblem::Locked)
         }

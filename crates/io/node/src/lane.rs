@@ -120,6 +120,10 @@ impl<F: Future> ReadAhead<F> {
         self.by_drive.get(&drive).map_or(0, |coming| coming.bytes)
     }
 
+    fn is_empty(&self) -> bool {
+        self.by_drive.values().all(|coming| coming.chunks.is_empty())
+    }
+
     fn push(&mut self, drive: usize, bytes: usize, chunk: F) {
         let coming = self.by_drive.entry(drive).or_insert(OnTheirWay { chunks: VecDeque::new(), bytes: 0 });
         coming.chunks.push_back((Box::pin(chunk), bytes));
@@ -169,9 +173,9 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
             let padding = if message == FromNode::Pong { PING_PADDING } else { &[] };
             session.waiting_for_peer(number, lane.send_with(&message, padding)).await?;
         }
-        while let Some(claim) =
-            session.claim(number, |drive| (!full_drives.contains(&drive)).then(|| ahead.bytes(drive)))
-        {
+        while let Some(claim) = session.claim(number, ahead.is_empty() && full_drives.is_empty(), |drive| {
+            (!full_drives.contains(&drive)).then(|| ahead.bytes(drive))
+        }) {
             let budget = &shared.send_budgets[claim.drive];
             match budget.try_take(claim.bytes) {
                 Some(room) => fetch(&mut ahead, claim, room),

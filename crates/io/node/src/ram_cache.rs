@@ -5,6 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
+use kvkeep_net::Scratch;
 use kvkeep_node::Cache;
 use kvkeep_protocol::{data::Refusal, limits::CHUNK_BYTES};
 use metrics::{Counter, counter};
@@ -26,6 +27,7 @@ pub(crate) struct Held {
 
 pub(crate) enum Memory {
     Pooled(Arc<Buffer>, Range<usize>),
+    Scratch(Arc<Scratch>, Range<usize>),
     Small(Box<[u8]>),
 }
 

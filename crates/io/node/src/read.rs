@@ -2,14 +2,21 @@
 //!
 //! A chunk is verified by whoever is about to use it, and not by the thread that read it. The checksum then brings it from RAM
 //! into the cache of the core that will encrypt it.
+//!
+//! A disk file in memory has no wait to hide. So it is read by that same thread, a chunk at a time and just before its use.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::{Deref, DerefMut, Range},
+    sync::{Arc, OnceLock},
+};
 
 use futures_util::{FutureExt, future::BoxFuture};
+use kvkeep_net::Scratch;
 use kvkeep_node::{ChunkKey, Direction, Reader, Unverified, Verified};
 use kvkeep_protocol::{
     Principal, Shape,
     data::{Read, Refusal},
+    limits::CHUNK_BYTES,
 };
 use tokio::sync::SetOnce;
 
@@ -45,9 +52,9 @@ enum Origin {
 }
 
 /// What one I/O has read.
-struct Span {
+struct Span<B = Buffer> {
     first: u32,
-    buffer: Arc<Buffer>,
+    buffer: Arc<B>,
     chunks: Vec<Unverified>,
 }
 
@@ -124,7 +131,9 @@ impl Reading {
         let bytes = self.bytes_per_chunk() * u64::from(last + 1 - first);
         let (reading, io_for_job) = (self.clone(), io.clone());
         self.volume.run(Direction::Read, bytes, move |_| {
-            let span = reading.read_span(first..last + 1);
+            let buffer =
+                reading.buffers.take(LONG_SPAN, reading.reader.buffer_bytes((last + 1 - first) as usize) as u64);
+            let span = buffer.and_then(|buffer| reading.read_span(first..last + 1, buffer));
             for (index, outcome) in for_cache {
                 _ = outcome.set(reading.copy_for_cache(&span, index));
             }
@@ -133,11 +142,10 @@ impl Reading {
         io
     }
 
-    /// Runs on a disk thread.
-    fn read_span(&self, indexes: Range<u32>) -> Result<Span, Refusal> {
+    /// Waits for the drive.
+    fn read_span<B: DerefMut<Target = [u8]>>(&self, indexes: Range<u32>, mut buffer: B) -> Result<Span<B>, Refusal> {
         let volume = &self.volume;
         let first = indexes.start;
-        let mut buffer = self.buffers.take(LONG_SPAN, self.reader.buffer_bytes(indexes.len()) as u64)?;
         let pin = volume.pin(self.reader.access())?;
         let outcome = self.reader.read_span(&pin, &volume.file.bodies(), indexes, &mut buffer);
         volume.log_failure(&outcome);
@@ -145,7 +153,7 @@ impl Reading {
         Ok(Span { first, buffer: Arc::new(buffer), chunks })
     }
 
-    fn verify(&self, span: &Span, index: u32) -> Result<Verified, Refusal> {
+    fn verify(&self, span: &Span<impl Deref<Target = [u8]>>, index: u32) -> Result<Verified, Refusal> {
         let verified = self.reader.verify(&span.chunks[(index - span.first) as usize], &span.buffer);
         verified.ok_or_else(|| self.volume.step(|node, _| node.failed_checksum(self.reader.access())))
     }
@@ -164,6 +172,26 @@ impl Reading {
         let span = self.volume.wait_for(Direction::Read, io.wait()).await?.as_ref().map_err(|refusal| *refusal)?;
         let Verified { bytes, checksum } = self.verify(span, index)?;
         Ok(Chunk::new(Held { memory: Memory::Pooled(span.buffer.clone(), bytes), checksum }))
+    }
+
+    /// Short chunks share a read, which the first of them to be wanted makes.
+    fn fetch_from_memory(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>> {
+        let (at_once, mut chunks) = (self.shape().chunks_within(CHUNK_BYTES), Vec::with_capacity(span.len()));
+        self.cache.misses.increment(span.len() as u64);
+        for first in span.clone().step_by(at_once as usize) {
+            let (indexes, read) = (first..span.end.min(first + at_once), Arc::new(OnceLock::new()));
+            chunks.extend(indexes.clone().map(|index| {
+                let (reading, indexes, read) = (self.clone(), indexes.clone(), read.clone());
+                async move {
+                    let span = read.get_or_init(|| reading.read_span(indexes, Scratch::take()));
+                    let span = span.as_ref().map_err(|refusal| *refusal)?;
+                    let Verified { bytes, checksum } = reading.verify(span, index)?;
+                    Ok(Chunk::new(Held { memory: Memory::Scratch(span.buffer.clone(), bytes), checksum }))
+                }
+                .boxed()
+            }));
+        }
+        chunks
     }
 
     async fn chunk_of_cache(self: Arc<Self>, outcome: Pending) -> Result<Chunk, Refusal> {
@@ -188,7 +216,14 @@ impl Source for Reading {
         self.reader.stored_bytes()
     }
 
+    fn is_in_memory(&self) -> bool {
+        self.volume.file.is_in_memory && !kvkeep_net::trial!("TRIAL_NO_INLINE")
+    }
+
     fn fetch(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>> {
+        if self.is_in_memory() {
+            return self.fetch_from_memory(span);
+        }
         let origins = self.look_up(span);
         let io = self.start_io(&origins);
         let wait = |(index, origin)| match origin {

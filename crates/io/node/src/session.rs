@@ -36,6 +36,9 @@ use crate::{
 /// A peer that leaves this many short messages unread loses its session.
 const MAX_UNSENT: usize = 1 << 18;
 
+/// The full chunks that a lane claims at once of a disk in memory. Few, so that the lanes finish a load together.
+const MEMORY_SPAN: u32 = 2;
+
 /// The full chunks in each I/O of a transfer. One I/O should be on its way while another is sent.
 fn span_for(read_ahead: u32, most: u32) -> u32 {
     (read_ahead / 2).clamp(1, most)
@@ -66,6 +69,9 @@ struct State {
     lanes: BTreeMap<u8, Arc<Notify>>,
     /// The lanes that wait for the peer to take what they are sending, and since when.
     blocked: BTreeMap<u8, Instant>,
+    /// The lanes with nothing on its way, and those of them that have been woken for a read and have yet to claim.
+    idle: BTreeSet<u8>,
+    called: BTreeSet<u8>,
     /// The further lanes that owe a pong.
     pinged: BTreeSet<u8>,
     /// The lanes below this one may carry chunks.
@@ -83,6 +89,17 @@ impl State {
     fn wake(&self, lanes: u8) {
         self.lanes.range(..lanes).for_each(|(_, work)| work.notify_one());
     }
+
+    /// Wakes so many idle lanes. False if there are fewer.
+    fn call(&mut self, count: usize) -> bool {
+        (0..count).all(|_| {
+            let Some(lane) = self.idle.range(..self.width).next().copied() else { return false };
+            self.idle.remove(&lane);
+            self.called.insert(lane);
+            self.lanes[&lane].notify_one();
+            true
+        })
+    }
 }
 
 struct Unclaimed {
@@ -94,8 +111,16 @@ struct Unclaimed {
 
 impl Unclaimed {
     fn new(source: Arc<dyn Source>, chunks: Range<u32>, read_ahead: u32) -> Self {
+        if source.is_in_memory() {
+            return Self { source, chunks, read_ahead: 0, span: span_for(read_ahead, MEMORY_SPAN) };
+        }
         let is_long = chunks.len() as u32 > source.shape().chunks_within(LONG_SPAN as usize * CHUNK_BYTES);
         Self { source, chunks, read_ahead, span: span_for(read_ahead, if is_long { LONG_SPAN } else { SPAN }) }
+    }
+
+    /// The chunks in one claim.
+    fn at_once(&self) -> u32 {
+        self.source.shape().chunks_within(self.span as usize * CHUNK_BYTES)
     }
 }
 
@@ -140,6 +165,8 @@ impl Session {
             unsent: Vec::new(),
             lanes: BTreeMap::new(),
             blocked: BTreeMap::new(),
+            idle: BTreeSet::new(),
+            called: BTreeSet::new(),
             pinged: BTreeSet::new(),
             width: 1,
             last_busy: Instant::now(),
@@ -323,9 +350,14 @@ impl Session {
         match mem::replace(stage, started) {
             Stage::WaitingRead(source, chunks) => {
                 state.running += 1;
-                let lanes = if bytes >= BULK_BYTES { state.width } else { 1 };
-                state.sending.entry(drive).or_default().insert((due, id), Unclaimed::new(source, chunks, read_ahead));
-                state.wake(lanes);
+                let read = Unclaimed::new(source, chunks, read_ahead);
+                let spans = read.chunks.len().div_ceil(read.at_once() as usize);
+                state.sending.entry(drive).or_default().insert((due, id), read);
+                if bytes < BULK_BYTES {
+                    state.wake(1);
+                } else if kvkeep_net::trial!("TRIAL_NO_SPREAD") || !state.call(spans) {
+                    state.wake(state.width);
+                }
             }
             Stage::WaitingWrite(write) => {
                 state.running += 1;
@@ -431,23 +463,35 @@ impl Session {
 
     /// The next chunks of the most urgent read, among the drives that this lane may read further ahead on. `ahead` gives
     /// how many bytes it has on their way from a drive, or `None` while it waits for that drive's budget.
-    pub fn claim(&self, lane: u8, ahead: impl Fn(usize) -> Option<usize>) -> Option<Claim> {
-        let mut state = self.state();
+    ///
+    /// A lane reads ahead only once no other is idle. Otherwise the first would take all of a short read, and one flow carry it.
+    pub fn claim(&self, lane: u8, is_idle: bool, ahead: impl Fn(usize) -> Option<usize>) -> Option<Claim> {
+        let state = &mut *self.state();
+        state.called.remove(&lane);
+        _ = if is_idle { state.idle.insert(lane) } else { state.idle.remove(&lane) };
         if lane >= state.width {
+            // It may have been woken in another's place.
+            state.wake(if state.sending.values().all(BTreeMap::is_empty) { 0 } else { state.width });
             return None;
         }
+        let has_unclaimed = state.sending.values().any(|reads| !reads.is_empty());
+        let others_come = !kvkeep_net::trial!("TRIAL_NO_SPREAD")
+            && has_unclaimed
+            && !is_idle
+            && (!state.called.is_empty() || state.call(1));
         let firsts = state.sending.iter_mut().filter_map(|(drive, reads)| Some((*drive, reads.first_entry()?)));
         let has_room = |drive, read: &Unclaimed| {
-            ahead(drive).is_some_and(|bytes| bytes.div_ceil(CHUNK_BYTES) as u32 + read.span <= read.read_ahead)
+            let fits = |bytes: usize| !others_come && bytes.div_ceil(CHUNK_BYTES) as u32 + read.span <= read.read_ahead;
+            ahead(drive).is_some_and(|bytes| bytes == 0 || fits(bytes))
         };
         let with_room = firsts.filter(|(drive, first)| has_room(*drive, first.get()));
         let (drive, mut first) = with_room.min_by_key(|(_, first)| *first.key())?;
+        state.idle.remove(&lane);
         let (_, transfer) = *first.key();
         let read = first.get_mut();
         let source = read.source.clone();
         let shape = source.shape();
-        let at_once = shape.chunks_within(read.span as usize * CHUNK_BYTES);
-        let span = read.chunks.start..read.chunks.end.min(read.chunks.start + at_once);
+        let span = read.chunks.start..read.chunks.end.min(read.chunks.start + read.at_once());
         let bytes = span.len() * CHUNK_BYTES.min(shape.block_size as usize);
         let bytes_each = bytes.next_multiple_of(CHUNK_BYTES) / span.len();
         read.chunks.start = span.end;

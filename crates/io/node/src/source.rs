@@ -17,7 +17,12 @@ pub(crate) trait Source: Send + Sync {
     /// Their bytes as they are stored.
     fn footprint(&self) -> u64;
 
-    /// Begins to fetch these chunks together, and gives a way to wait for each. The fetch goes on if nobody waits.
+    /// Whether a fetch takes no time, so that nothing is gained by beginning it early.
+    fn is_in_memory(&self) -> bool {
+        false
+    }
+
+    /// Begins to fetch these chunks together, and gives a way to wait for each. No other reader depends on those being waited for.
     fn fetch(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>>;
 }
 
@@ -62,6 +67,7 @@ impl Deref for Chunk {
     fn deref(&self) -> &[u8] {
         match &self.held().memory {
             Memory::Pooled(buffer, bytes) => &buffer[bytes.clone()],
+            Memory::Scratch(scratch, bytes) => &scratch[bytes.clone()],
             Memory::Small(bytes) => bytes,
         }
     }
