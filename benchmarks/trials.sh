@@ -31,7 +31,7 @@ case $number in
     run --shapes 64x16MiB --loads 5 --saves 2 --systems "$new,nodes=8" "$new,nodes=1,disks=8" "$old,nodes=1,disks=8"
     for flags in "--nodes 8" "--nodes 1 --disks-per-node 8"; do
         # shellcheck disable=SC2086
-        timeout 60 "$here/b/bin/kvkeep" bench io --deployed $flags --sizes 8MiB --clients 8 --working-set 2GiB --dir /dev/shm 2>&1 | tail -5 | tr -s ' '
+        timeout 60 "$here/b/bin/kvkeep" bench io --deployed $flags --sizes 8MiB --clients 8 --working-set 2GiB --dir /dev/shm 2>&1 | grep -E "^(get|put|Error)" | tr -s ' '
     done
     lscpu | grep 'Model name'
     ;;
