@@ -7,7 +7,6 @@
 use std::{
     io::{self, IoSlice, IoSliceMut},
     mem,
-    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -51,8 +50,6 @@ use crate::{
 const MAX_FRAME_BYTES: usize = 8192;
 /// A shared record is sent once it holds [`BULK_BYTES`], and nothing that long is added to one.
 const MAX_SHARED_BYTES: usize = 2 * BULK_BYTES as usize;
-/// So many frames always fit one shared record.
-pub const MOST_AT_ONCE: usize = MAX_SHARED_BYTES / (PREFIX_BYTES + MAX_FRAME_BYTES);
 /// Read beyond what is wanted, so that the next header takes no system call.
 const LOOKAHEAD_BYTES: usize = 2048;
 /// A peer that takes this long over one frame or chunk, sending or reading, loses its connection.
@@ -192,8 +189,8 @@ pub struct LaneSender {
     cipher: Option<Cipher>,
     /// The record that frames and small bodies are gathering in.
     shared: Vec<u8>,
-    /// Records that wait to share a system call, and where they are in that memory.
-    sealed: Option<(Scratch, Range<usize>)>,
+    /// Sealed records that wait to share a system call, and their length.
+    sealed: Option<(Scratch, usize)>,
 }
 
 impl LaneSender {
@@ -229,60 +226,37 @@ impl LaneSender {
         self.send_sealed().await
     }
 
-    pub fn is_flushed(&self) -> bool {
-        self.shared.is_empty() && self.sealed.is_none()
-    }
-
-    /// Sends a few short messages from any thread, without waiting. The lane must have been flushed. False if it must be again.
-    pub fn send_at_once(&mut self, messages: &[impl Wire]) -> bool {
-        assert!(self.is_flushed() && messages.len() <= MOST_AT_ONCE);
-        messages.iter().for_each(|message| frame::encode(message, &mut self.shared));
-        let record = mem::take(&mut self.shared);
-        self.seal(&record);
-        let (memory, unsent) = self.sealed.as_mut().expect("it was just sealed");
-        // The flush finds any error again.
-        unsent.start += self.socket.try_write(&memory[unsent.clone()]).unwrap_or(0);
-        self.sealed.take_if(|(_, unsent)| unsent.start == unsent.end).is_some()
-    }
-
     /// Ends the shared record, and adds `body` as another.
     async fn write(&mut self, body: &[u8]) -> io::Result<()> {
         let shared = mem::take(&mut self.shared);
         let records = &[&shared[..], body][..1 + usize::from(!body.is_empty())];
+        let lengths = [shared.len(), body.len()].map(|length| (length as u32).to_le_bytes());
         if self.cipher.is_none() {
-            self.send_sealed().await?;
-            let lengths = [shared.len(), body.len()].map(|length| (length as u32).to_le_bytes());
             let mut parts = [&lengths[0][..], &shared, &lengths[1], body].map(IoSlice::new);
             return unless_stalled(write_all(&self.socket, &mut parts[..2 * records.len()])).await;
         }
         let bytes = records.iter().map(|record| PREFIX_BYTES + record.len() + TAG_BYTES).sum();
-        if !self.has_room_for(bytes) {
-            self.send_sealed().await?;
+        self.make_room(bytes).await?;
+        let cipher = self.cipher.as_mut().expect("that was checked");
+        let (memory, end) = self.sealed.get_or_insert_with(|| (Scratch::take(), 0));
+        for (length, record) in lengths.iter().zip(records) {
+            let out = &mut memory[*end..][..length.len() + record.len() + TAG_BYTES];
+            out[..length.len()].copy_from_slice(length);
+            cipher.seal(record, &mut out[length.len()..]);
+            *end += out.len();
         }
-        records.iter().for_each(|record| self.seal(record));
-        // The next chunk is likely to be as long, and these bytes are still in the core's cache.
-        if self.has_room_for(bytes) && !crate::trial!("TRIAL_NO_GATHER") { Ok(()) } else { self.send_sealed().await }
+        // The next chunk is likely to be as long. If that would not fit, these go now, while they are in the core's cache.
+        self.make_room(bytes).await
     }
 
-    fn has_room_for(&self, bytes: usize) -> bool {
-        self.sealed.as_ref().is_none_or(|(memory, unsent)| unsent.end + bytes <= memory.len())
-    }
-
-    fn seal(&mut self, record: &[u8]) {
-        let (memory, unsent) = self.sealed.get_or_insert_with(|| (Scratch::take(), 0..0));
-        let bytes = PREFIX_BYTES + record.len() + if self.cipher.is_some() { TAG_BYTES } else { 0 };
-        let (length, out) = memory[unsent.end..][..bytes].split_at_mut(PREFIX_BYTES);
-        length.copy_from_slice(&(record.len() as u32).to_le_bytes());
-        match &mut self.cipher {
-            Some(cipher) => cipher.seal(record, out),
-            None => out.copy_from_slice(record),
-        }
-        unsent.end += bytes;
+    async fn make_room(&mut self, bytes: usize) -> io::Result<()> {
+        let has_room = self.sealed.as_ref().is_none_or(|(memory, end)| end + bytes <= memory.len());
+        if has_room { Ok(()) } else { self.send_sealed().await }
     }
 
     async fn send_sealed(&mut self) -> io::Result<()> {
-        let Some((memory, unsent)) = self.sealed.take() else { return Ok(()) };
-        unless_stalled(self.socket.write_all(&memory[unsent])).await
+        let Some((memory, end)) = self.sealed.take() else { return Ok(()) };
+        unless_stalled(self.socket.write_all(&memory[..end])).await
     }
 }
 

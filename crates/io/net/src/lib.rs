@@ -40,7 +40,7 @@ pub use endpoint::{Endpoint, Role};
 pub use error::{Error, Rejection};
 pub use handshake::{HANDSHAKE_SHAPES, HANDSHAKE_TIMEOUT};
 pub use holder::Holder;
-pub use lane::{Lane, LaneReceiver, LaneSender, MOST_AT_ONCE};
+pub use lane::{Lane, LaneReceiver, LaneSender};
 pub use link::{Accepted, FrameReader, Link};
 pub use master_links::{GroupEvent, LinkEvent, LinkSender, MasterLinks};
 pub use scratch::Scratch;
@@ -48,12 +48,3 @@ pub use security::{Security, SecurityArgs};
 pub use sender::FrameSender;
 pub use threads::Threads;
 pub use web::Viewer;
-
-/// Only while measuring.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal) => {{
-        static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os($name).is_some());
-        *ON
-    }};
-}

@@ -14,8 +14,8 @@ use kvkeep_host::open_file_limit;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
-/// One moves 2 to 4 GB/s.
-pub(crate) const MAX_THREADS: usize = 16;
+/// One moves 1 to 4 GB/s.
+pub(crate) const THREADS_PER_DISK: usize = 16;
 /// A runtime takes up to four descriptors, so the threads take at most a sixteenth of what the process may open.
 const DESCRIPTOR_LIMIT_PER_THREAD: usize = 64;
 

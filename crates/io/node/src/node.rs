@@ -19,7 +19,7 @@ use crate::{
     Config, Error,
     connections::Connections,
     copier,
-    lane_threads::{LaneThreads, MAX_THREADS},
+    lane_threads::{LaneThreads, THREADS_PER_DISK},
     peer_cache::SERVING_THREADS,
     shared::Shared,
     status::{DiskState, DiskStatus, status},
@@ -60,7 +60,8 @@ impl Server {
         let connections = Arc::new(Connections::new(shared.clone()));
         // With no disk it only serves a local cache, which the masters know nothing of.
         let has_disks = shared.volumes.places() > 0;
-        let threads = LaneThreads::start(if has_disks { MAX_THREADS } else { SERVING_THREADS })?;
+        let threads =
+            LaneThreads::start(if has_disks { THREADS_PER_DISK * shared.volumes.places() } else { SERVING_THREADS })?;
         let inside = threads.handle().enter();
         listener.set_nonblocking(true)?;
         let (listener, spawner) = (listener.try_map(TryInto::try_into)?, threads.spawner());

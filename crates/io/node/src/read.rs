@@ -4,6 +4,7 @@
 //! into the cache of the core that will encrypt it.
 //!
 //! A disk file in memory has no wait to hide. So it is read by that same thread, a chunk at a time and just before its use.
+//! The RAM cache would only hold its bytes twice.
 
 use std::{
     ops::{Deref, DerefMut, Range},
@@ -217,7 +218,7 @@ impl Source for Reading {
     }
 
     fn is_in_memory(&self) -> bool {
-        self.volume.file.is_in_memory && !kvkeep_net::trial!("TRIAL_NO_INLINE")
+        self.volume.file.is_in_memory
     }
 
     fn fetch(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>> {

@@ -355,7 +355,7 @@ impl Session {
                 state.sending.entry(drive).or_default().insert((due, id), read);
                 if bytes < BULK_BYTES {
                     state.wake(1);
-                } else if kvkeep_net::trial!("TRIAL_NO_SPREAD") || !state.call(spans) {
+                } else if !state.call(spans) {
                     state.wake(state.width);
                 }
             }
@@ -475,10 +475,7 @@ impl Session {
             return None;
         }
         let has_unclaimed = state.sending.values().any(|reads| !reads.is_empty());
-        let others_come = !kvkeep_net::trial!("TRIAL_NO_SPREAD")
-            && has_unclaimed
-            && !is_idle
-            && (!state.called.is_empty() || state.call(1));
+        let others_come = has_unclaimed && !is_idle && (!state.called.is_empty() || state.call(1));
         let firsts = state.sending.iter_mut().filter_map(|(drive, reads)| Some((*drive, reads.first_entry()?)));
         let has_room = |drive, read: &Unclaimed| {
             let fits = |bytes: usize| !others_come && bytes.div_ceil(CHUNK_BYTES) as u32 + read.span <= read.read_ahead;

@@ -9,19 +9,19 @@ use std::{
     io, mem,
     ops::RangeInclusive,
     sync::{
-        Arc, Mutex, MutexGuard, OnceLock, Weak,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
 use kvkeep_client_core::{Failure, Sign};
-use kvkeep_net::{Lane, LaneReceiver, LaneSender, MOST_AT_ONCE, Scratch};
+use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
     Address,
     data::{Backlog, Begin, FromNode, Holder, HolderNews, PING_PADDING, ToNode, TransferId},
     limits::CHUNK_BYTES,
 };
-use tokio::sync::{Mutex as TaskMutex, Notify};
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -51,8 +51,6 @@ pub(crate) struct Session {
     pub node: Address,
     number: u128,
     state: Mutex<State>,
-    /// Lane 0's. Its task holds the lock unless it is flushed and asleep.
-    first_sender: OnceLock<Weak<TaskMutex<LaneSender>>>,
     pub closed: CancellationToken,
     /// Set whenever any bytes arrive.
     heard: Arc<AtomicBool>,
@@ -119,8 +117,8 @@ impl State {
 
 impl Session {
     pub fn new(node: Address, number: u128) -> Self {
-        let (state, first_sender, closed, heard, said_alive, has_moved) = Default::default();
-        Self { node, number, state, first_sender, closed, heard, said_alive, has_moved }
+        let (state, closed, heard, said_alive, has_moved) = Default::default();
+        Self { node, number, state, closed, heard, said_alive, has_moved }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -165,30 +163,14 @@ impl Session {
         true
     }
 
-    /// Sends a few requests on this thread if lane 0 sleeps, since waking it takes longer. `None` if it must be woken.
-    fn send_at_once(&self) -> Option<()> {
-        if kvkeep_net::trial!("TRIAL_NO_DIRECT") {
-            return None;
-        }
-        let sender = self.first_sender.get()?.upgrade()?;
-        let mut lane = sender.try_lock().ok().filter(|lane| lane.is_flushed())?;
-        let mut state = self.state();
-        let is_awaited = state.unsent.iter().take(MOST_AT_ONCE).any(|message| matches!(message, ToNode::Begin(_)));
-        (is_awaited && state.unsent.len() <= MOST_AT_ONCE && !state.unsent.contains(&ToNode::Ping)).then_some(())?;
-        let messages = mem::take(&mut state.unsent);
-        drop(state);
-        lane.send_at_once(&messages).then_some(())
-    }
-
     /// Moves one lane's bytes, until it breaks.
     pub async fn run(&self, mut lane: Lane, number: u8, on_event: OnEvent<'_>) -> io::Result<Infallible> {
         lane.receiver.report_to(self.heard.clone());
         lane.sender.send(&ToNode::Join { session: self.number, lane: number }).await?;
-        let sender = Arc::new(TaskMutex::new(lane.sender));
         tokio::select! {
             biased;
             ended = self.receive(&mut lane.receiver, number, on_event) => ended,
-            ended = self.send(&sender, number, on_event) => ended,
+            ended = self.send(&mut lane.sender, number, on_event) => ended,
         }
     }
 
@@ -246,16 +228,7 @@ impl Session {
         if is_bulk { state.wake_a_writer() } else { state.wake(0..=0) }
     }
 
-    async fn send(
-        &self,
-        sender: &Arc<TaskMutex<LaneSender>>,
-        number: u8,
-        on_event: OnEvent<'_>,
-    ) -> io::Result<Infallible> {
-        let mut lane = sender.lock().await;
-        if number == 0 {
-            self.first_sender.get_or_init(|| Arc::downgrade(sender));
-        }
+    async fn send(&self, lane: &mut LaneSender, number: u8, on_event: OnEvent<'_>) -> io::Result<Infallible> {
         let work = self.state().lanes.entry(number).or_default().clone();
         let mut writing: Option<Sending> = None;
         loop {
@@ -271,9 +244,7 @@ impl Session {
                 writing.take().or_else(|| self.state().next_write(number))
             else {
                 lane.flush().await?;
-                drop(lane);
                 work.notified().await;
-                lane = sender.lock().await;
                 continue;
             };
             if let Some(part) = part {
@@ -315,9 +286,7 @@ impl Transport for Session {
     }
 
     fn flush(&self) {
-        if self.send_at_once().is_none() {
-            self.state().wake(0..=0);
-        }
+        self.state().wake(0..=0);
     }
 
     fn take_sign(&self) -> Option<(&Address, Sign)> {

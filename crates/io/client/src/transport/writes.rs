@@ -1,9 +1,14 @@
 //! A session's writes that have credit, and the chunks of them that no lane has taken yet.
 //!
 //! One lane is one core's work at each end, so a large write goes in parts over all of them. Each part costs the node one more small
-//! I/O. So parts are long while there is much to send, and grow shorter toward the end, so that the lanes finish together.
+//! I/O. So a part is one lane's share of all the writes under way, and when there are enough of those, each goes whole.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use kvkeep_protocol::data::{Part, TransferId};
 
@@ -16,6 +21,8 @@ const SHORTEST_PART_BYTES: u64 = 1 << 20;
 pub(super) struct Writes {
     /// Those likeliest to be read go first, and then the oldest.
     all: BTreeMap<(Reverse<u8>, TransferId), Untaken>,
+    /// Those and the writes that lanes have taken, until they end.
+    under_way: BTreeSet<TransferId>,
     bytes: u64,
 }
 
@@ -38,14 +45,20 @@ pub(super) struct Sending {
 
 impl Writes {
     pub fn add(&mut self, transfer: Arc<Transfer>, node_takes_parts: bool) {
-        self.remove(&transfer);
+        // Only a faulty node gives credit twice, or for a read.
+        if !matches!(transfer.body, Body::Write { .. }) || !self.under_way.insert(transfer.id) {
+            return;
+        }
         let (place, bytes) = ((Reverse(transfer.priority), transfer.id), transfer.blocks().bytes());
         self.bytes += bytes;
         self.all.insert(place, Untaken { transfer, node_takes_parts, next_chunk: 0, at: 0, bytes });
     }
 
     pub fn remove(&mut self, transfer: &Transfer) {
-        self.bytes -= self.all.remove(&(Reverse(transfer.priority), transfer.id)).map_or(0, |write| write.bytes);
+        self.all.remove(&(Reverse(transfer.priority), transfer.id));
+        if self.under_way.remove(&transfer.id) {
+            self.bytes -= transfer.blocks().bytes();
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -55,11 +68,9 @@ impl Writes {
     /// For one of so many lanes.
     pub fn take(&mut self, lanes: usize) -> Option<Sending> {
         let mut entry = self.all.first_entry()?;
-        let (write, share) = (entry.get_mut(), SHORTEST_PART_BYTES.max(self.bytes / (2 * lanes.max(1)) as u64));
+        let (write, share) = (entry.get_mut(), SHORTEST_PART_BYTES.max(self.bytes / lanes.max(1) as u64));
         let Body::Write { run, encodings, is_compressed } = &write.transfer.body else {
-            // Only a faulty node gives credit for a read.
-            self.bytes -= entry.remove().bytes;
-            return self.take(lanes);
+            unreachable!("only writes are added")
         };
         let takes_all = lanes < 2 || !write.node_takes_parts || write.bytes < share + SHORTEST_PART_BYTES;
         let (shape, first, at, mut bytes) = (run.shape(), write.next_chunk, write.at, 0);
@@ -72,7 +83,7 @@ impl Writes {
             bytes += place.bytes.len() as u64;
         }
         let (transfer, count) = (write.transfer.clone(), write.next_chunk - first);
-        (write.bytes, self.bytes) = (write.bytes - bytes, self.bytes - bytes);
+        write.bytes -= bytes;
         if write.bytes == 0 {
             entry.remove();
         }
@@ -111,6 +122,7 @@ mod tests {
         let mut writes = Writes::default();
         writes.add(transfer.clone(), node_takes_parts);
         let taken = std::iter::from_fn(|| writes.take(lanes)).collect();
+        writes.remove(transfer);
         assert_eq!(writes.bytes, 0);
         taken
     }
@@ -119,7 +131,7 @@ mod tests {
     fn a_large_write_is_cut_into_parts_that_lie_end_to_end() {
         for (transfer, lengths) in [write(1, 153), write(20, 3)] {
             let (taken, mut next) = (all_taken(&transfer, true, 4), 0);
-            assert!(taken.len() >= 8);
+            assert_eq!(taken.len(), 4);
             for Sending { chunks, part, .. } in taken {
                 let at = lengths[..next as usize].iter().sum::<usize>() as u64;
                 assert_eq!(part, Some(Part { transfer: transfer.id, first: next, count: chunks.end - next, at }));
