@@ -38,11 +38,8 @@ from . import code as codes
 from .code import definition_of, digest_code, digest_package, is_code, name_of, package_of, version_of
 from .errors import log
 from .harmless import Harmless
-from .identity import Secret
+from .identity import EXPLAIN_VARIABLE, Secret
 from .tensors import digest_tensors, unpacked
-
-#: A folder. If it is set, each list of facts is written there, so that an operator can compare two servers.
-EXPLAIN_VARIABLE = "KVKEEP_EXPLAIN_KEYS"
 
 _SCALARS = (type(None), bool, int, float, str, bytes, complex)
 #: Their repr says all, and is the same in every process.
@@ -112,10 +109,13 @@ class Facts:
             self.values["tensors"] = digest_tensors(self.tensors.items())
         return self.digest(subject)
 
-    def add_plugins(self, *groups: str) -> None:
-        """An engine runs each installed plug-in at its start, and lets it replace any code."""
+    def add_plugins(self, *groups: str, allowed: Collection[str] | None = None) -> None:
+        """An engine runs each installed plug-in at its start, or those `allowed`, and lets it replace any code."""
         for entry in (entry for group in groups for entry in _plugins(group)):
             self.values[f"plug-in {entry.value}"] = entry.dist.version if entry.dist else ""
+            # The engine's own only find LoRA adapters.
+            if allowed is not None and entry.name not in allowed and entry.module.split(".")[0] not in self._packages:
+                self.values[f"plug-in {entry.value}"] += ", not allowed"
             if entry.module in sys.modules:
                 self.check_origin(sys.modules[entry.module])
 

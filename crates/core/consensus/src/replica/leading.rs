@@ -114,10 +114,9 @@ impl Consensus {
         if to == Some(&self.config.me) {
             return Ok(());
         }
-        let has_loaded = |who: &Address| self.peers.get(who).is_some_and(|peer| !peer.standing.loading);
         let wanted = || self.members.voters.iter().filter(|who| to.is_none_or(|to| to == *who));
-        let fit = |who: &&Address| has_loaded(who) && self.keeps_up(who);
-        let Some(best) = wanted().filter(fit).max_by_key(|who| self.matched(who)).cloned() else {
+        let Some(best) = wanted().filter(|who| self.can_take_over(who)).max_by_key(|who| self.matched(who)).cloned()
+        else {
             // A standby that has just started says that it is ready a moment before the primary hears so.
             if wanted().any(|who| *who != self.config.me && self.is_reachable(who)) {
                 return Err(Refused::Busy("the standby has not caught up"));
@@ -130,6 +129,26 @@ impl Consensus {
         let until = self.clock + 2 * self.config.timings.election;
         self.as_primary()?.hand_over = Some(HandOver { to: best, until, told: false });
         Ok(())
+    }
+
+    /// On the primary: whether that master is a standby that has caught up.
+    pub fn can_take_over(&self, who: &Address) -> bool {
+        let has_loaded = self.peers.get(who).is_some_and(|peer| !peer.standing.loading);
+        has_loaded && self.members.voters.contains(who) && self.keeps_up(who)
+    }
+
+    /// On the primary: whether the standbys all lag, which makes it the likelier cause, and could elect one of themselves.
+    pub fn holds_up_standbys(&self) -> bool {
+        let standbys = || self.members.all_voters().filter(|who| **who != self.config.me);
+        let hears_all = |who: &Address| self.peers.get(who).is_some_and(|peer| peer.unheard.is_empty());
+        self.members.has_quorum(|who| *who != self.config.me)
+            && standbys().all(|who| self.lags(who) && self.is_live(who) && hears_all(who))
+    }
+
+    /// Steps down, and leaves the next election to the others. Unlike a handover, it waits for no backlog and drops it.
+    pub fn abdicate(&mut self) {
+        self.step_down();
+        self.poll_no_sooner_than(self.clock + 10 * self.config.timings.election);
     }
 
     pub(super) fn as_primary(&mut self) -> Result<&mut Leading, Refused> {

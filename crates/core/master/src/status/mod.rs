@@ -6,7 +6,6 @@ pub(crate) mod master_racks;
 pub(crate) mod misses;
 pub(crate) mod reports;
 pub(crate) mod slack;
-pub(crate) mod slow_disks;
 pub(crate) mod status_reads;
 pub(crate) mod succession;
 
@@ -51,7 +50,7 @@ impl Master {
         problems.extend(self.advice_on_used_disks().map(|advice| Problem::new("masters_stuck", "disks", advice)));
         if let Role::Primary(primary) = &self.role {
             primary.problems(catalog, &mut problems);
-            problems.extend(self.slow_disks.problems(catalog));
+            problems.extend(self.health.problems());
             problems.extend(self.reports.problem());
             problems.extend(self.slack.problems());
             problems.extend(self.waiting_quotas(catalog));
@@ -201,6 +200,9 @@ impl Master {
             noted_groups: noted_groups(catalog),
             saturated: Vec::new(),
             short_of_copies: primary.map_or(0, |primary| primary.count_short_of_copies()),
+            extra_copies: catalog.all_extras().extents,
+            extra_bytes: catalog.all_extras().bytes,
+            extra_room: primary.map_or(0, |primary| primary.extra_room(catalog)),
             room_by_copies: room_by_copies(catalog, self.time.unix_s),
             #[cfg(feature = "next-release")]
             note: catalog.note(),

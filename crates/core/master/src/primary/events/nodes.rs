@@ -5,8 +5,7 @@ use kvkeep_catalog::{
 };
 use kvkeep_protocol::{
     ConnectionId, NamespaceId, TenantId,
-    limits::MAX_BATCH,
-    mount::{CopyId, NodeMessage},
+    mount::{CopyId, NodeMessage, NodeOrder},
     probe,
 };
 
@@ -15,7 +14,7 @@ use crate::{
     job::{Finished, Outcome},
     primary::{
         Primary,
-        copies::{CopyOutcome, Parts, relief},
+        copies::{CopyOutcome, Parts},
         disks::{leases, mounts::MountRequest},
         reads::Read,
     },
@@ -35,9 +34,10 @@ impl Primary {
         let current = linked.map(|number| catalog.namespace(number).mounted.mount);
         // A drive that has failed loses its lease and so its link, and its node goes on saying why.
         if let NodeMessage::Heartbeat(health, load) = &message
-            && catalog.namespace_number(id).is_some_and(|number| catalog.namespace(number).mounted.owner == owner)
+            && let Some(number) =
+                catalog.namespace_number(id).filter(|&it| catalog.namespace(it).mounted.owner == owner)
         {
-            self.drives.heard(cx.now, id, *health, load);
+            self.placement.health.heartbeat(cx.now, number, *health, load);
         }
         match message {
             _ if catalog.kept_disk(id).is_none_or(|it| it.owner != owner) => {}
@@ -109,21 +109,17 @@ impl Primary {
                 let Self { relief, evictions, placement, copies, .. } = self;
                 relief.shed(cx, &mut Parts { namespaces, evictions, placement }, copies, number, &objects);
             }
-            (NodeMessage::Unread(objects), Some(number)) => {
-                for (tenant, key) in objects.into_iter().take(MAX_BATCH) {
-                    relief::drop_unread(
-                        cx,
-                        &mut self.copying().1,
-                        number,
-                        cx.catalog.object_name(Name { tenant, key }),
-                    );
-                }
-            }
+            // A node of 0.5.0 says so. Extras now stay until their room is needed.
+            (NodeMessage::Unread(_), _) => {}
             (NodeMessage::Pong(ping), Some(number)) => {
                 namespaces.ponged(number, ping);
                 self.placement.parked.is_due |= self.placement.pings.heard(cx.now, number);
                 self.mounts.ponged(cx, link, ping);
                 self.openings.ponged(cx, namespaces, &mut self.sweeps, number, ping);
+            }
+            (NodeMessage::Stopping, Some(number)) => {
+                let is_done = self.placement.health.stopping(cx.now, number);
+                cx.out.order(link, id, NodeOrder::Covering { is_done });
             }
             (NodeMessage::Witnessed(mark), Some(_)) => self.witnesses.witnessed(catalog, id, mark),
             (NodeMessage::Erased(below), Some(number)) => self.purges.erased(cx, number, below),
