@@ -43,7 +43,8 @@ pub(crate) struct Lanes {
 
 impl Lanes {
     pub fn new(most: usize) -> Self {
-        let (stage, counted_to, sample) = (Stage::Watching { samples_left: FIRST_PAUSE }, Time::default(), Default::default());
+        let (stage, counted_to, sample) =
+            (Stage::Watching { samples_left: FIRST_PAUSE }, Time::default(), Default::default());
         Self { earned: 1, best: 0.0, most, stage, pause: FIRST_PAUSE, running: 0, counted_to, sample }
     }
 

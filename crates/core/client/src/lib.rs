@@ -13,6 +13,7 @@ pub mod encryption;
 mod group;
 mod intake;
 mod keep;
+mod lanes;
 mod load;
 mod machine;
 mod masters;

@@ -84,7 +84,7 @@ impl Machine {
         fill_random(&mut salt);
         let process = Process {
             now: Time::default(),
-            transfers: Transfers::new(settings.streams),
+            transfers: Transfers::new(settings),
             peers: Default::default(),
             ranges: Default::default(),
             effects: Vec::new(),

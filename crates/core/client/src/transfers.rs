@@ -13,8 +13,9 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    CallId, Effect, Failure, Job, Sign,
+    CallId, Effect, Failure, Job, Settings, Sign,
     intake::{Intake, Place, Waiting},
+    lanes::Lanes,
     nodes::{Action, Nodes},
     recompute::Left,
     timing::{Terms, millis},
@@ -26,6 +27,7 @@ pub(crate) struct Transfers {
     all: BTreeMap<TransferId, Transfer>,
     /// For reads and for writes.
     directions: [Turns; 2],
+    lanes: [Lanes; 2],
     intake: Intake,
     /// Those that have ended, and whose calls have not been told.
     ended: Vec<Ended>,
@@ -76,12 +78,14 @@ impl Transfer {
         self.job.node.is_some() && self.bytes() >= BULK_BYTES
     }
 
-    fn width(&self, nodes: &Nodes) -> Option<Effect> {
+    fn width(&self, nodes: &Nodes, lanes: &[Lanes; 2]) -> Option<Effect> {
         let node = self.job.node.as_ref().filter(|_| self.needs_turn())?;
         let width = nodes.width(node);
-        // A first further lane is for writes, which a peer never gets.
-        let is_peer = matches!(self.job.begin.request, DataRequest::Cached(_));
-        (width > 1 || !is_peer).then(|| Effect::Width(node.clone(), width))
+        // A first further lane is for writes, which a peer never gets. A client's peers are many flows already.
+        if let DataRequest::Cached(_) = self.job.begin.request {
+            return (width > 1).then(|| Effect::Width(node.clone(), width));
+        }
+        Some(Effect::Width(node.clone(), lanes.iter().map(Lanes::width).fold(width, usize::max)))
     }
 
     fn leave_turn(&mut self, directions: &mut [Turns; 2]) {
@@ -92,10 +96,10 @@ impl Transfer {
 }
 
 impl Transfers {
-    /// So many calls may move large bodies each way.
-    pub fn new(most_calls: usize) -> Self {
+    pub fn new(Settings { streams, streams_per_node }: Settings) -> Self {
         let (nodes, all, intake, ended) = Default::default();
-        Self { nodes, all, directions: [most_calls; 2].map(Turns::new), intake, ended, last_id: 0, tick_at: None }
+        let (directions, lanes) = ([streams; 2].map(Turns::new), [streams_per_node; 2].map(Lanes::new));
+        Self { nodes, all, directions, lanes, intake, ended, last_id: 0, tick_at: None }
     }
 
     /// `buffer` is the index of the call's buffer, and the bytes in those before it.
@@ -127,9 +131,10 @@ impl Transfers {
         }
         let turns = &mut self.directions[transfer.direction()];
         let waits_for = transfer.job.node.clone().filter(|_| transfer.needs_turn() && !turns.is_open_to(terms));
+        let bytes = transfer.bytes();
         self.all.insert(id, transfer);
         match waits_for {
-            Some(node) => turns.wait(terms, priority, id, &node),
+            Some(node) => turns.wait(terms, priority, id, &node, bytes),
             None => self.start(now, terms, id, out),
         }
         id
@@ -147,6 +152,9 @@ impl Transfers {
             }
         }
         transfer.running = Some(running);
+        if transfer.needs_turn() {
+            self.lanes[transfer.direction()].begin(now);
+        }
         transfer.keeps_turn = transfer.needs_turn() && transfer.in_intake.is_none();
         if let (true, Some(node)) = (transfer.keeps_turn, &transfer.job.node) {
             self.directions[transfer.direction()].keep(terms, node);
@@ -163,7 +171,7 @@ impl Transfers {
             begin.bytes_ahead = (terms.due(begin.bytes_ahead).min(terms.deadline) - now).as_nanos() as u64;
         }
         out.push(Effect::Start(transfer.job.clone()));
-        out.extend(transfer.width(&self.nodes));
+        out.extend(transfer.width(&self.nodes, &self.lanes));
         self.tick_at.get_or_insert(now + TRANSFER_TICK);
     }
 
@@ -191,7 +199,7 @@ impl Transfers {
     /// Gives free turns to waiting calls. One that has used most of its time would only be cut short, and is refused.
     pub fn give_turns(&mut self, now: Time, out: &mut Vec<Effect>) {
         for direction in 0..2 {
-            while let Some((terms, ids)) = self.directions[direction].next() {
+            while let Some((terms, ids)) = self.directions[direction].next(now, &self.nodes) {
                 for id in ids {
                     if now - terms.began <= terms.timeout() * 2 / 3 {
                         self.start(now, &terms, id, out);
@@ -280,7 +288,7 @@ impl Transfers {
     /// Does nothing if the transfer has ended already.
     pub fn finish(&mut self, now: Time, id: TransferId, result: Result<(), Failure>, out: &mut Vec<Effect>) {
         let Some(transfer) = self.remove(now, id, result.is_ok()) else { return };
-        out.extend(transfer.width(&self.nodes));
+        out.extend(transfer.width(&self.nodes, &self.lanes));
         self.ended.push(Ended { id, call: transfer.job.call, buffer: transfer.job.buffer, result });
     }
 
@@ -300,6 +308,9 @@ impl Transfers {
         }
         if let (Some(node), Some(_)) = (&transfer.job.node, &transfer.running) {
             self.nodes.end(now, node, transfer.bytes(), finished);
+            if transfer.needs_turn() {
+                self.lanes[transfer.direction()].end(now, if finished { transfer.bytes() } else { 0 });
+            }
         }
         Some(transfer)
     }

@@ -8,16 +8,21 @@
 //!
 //! Several slow nodes could still hold them all. So a few **spare** turns go only to calls whose nodes have none of this client's.
 //!
+//! Nothing says that a node is slow before it has had a turn, so slow nodes can take the spare ones too. A spare turn that has been
+//! held for long is therefore given again, but only to a call whose nodes have been fast enough to end it soon. When it is the client's
+//! own link that is full, every node has been slow, and the limit holds.
+//!
 //! A **short** load does not wait for long ones, whose link it hardly takes. Together such loads may have a small part of a long one's bytes.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
-use kvkeep_protocol::{Address, data::TransferId};
+use kvkeep_protocol::{Address, Time, data::TransferId};
 
-use crate::{CallId, timing::Terms};
+use crate::{CallId, nodes::Nodes, timing::Terms};
 
 /// One node's share is one part in this many of the turns. There are as many spare ones.
 const NODE_PART: usize = 4;
@@ -25,6 +30,8 @@ const NODE_PART: usize = 4;
 const SHORT_PART: u64 = 8;
 /// How many waiting calls are searched for one that may have a spare turn.
 const MOST_SEARCHED: usize = 64;
+/// How long a spare turn is held against a call that should take less.
+const SPARE_LEASE: Duration = Duration::from_millis(200);
 
 /// A waiting call's place: its first transfer's priority, and then its age.
 type Place = (Reverse<u8>, CallId);
@@ -37,8 +44,8 @@ pub(crate) struct Turns {
     left_with: Counts,
     /// How many of their transfers keep a turn at each node.
     busy: Counts,
-    /// Those of them whose turn is a spare one.
-    on_spare: BTreeSet<CallId>,
+    /// Those of them whose turn is a spare one, and since when.
+    on_spare: BTreeMap<CallId, Time>,
     /// The bytes of those that are loads. A short one that has passed the line is listed apart, and takes no turn from it.
     loads: BTreeMap<CallId, u64>,
     short_loads: BTreeMap<CallId, u64>,
@@ -51,7 +58,8 @@ struct Waiting {
     place: Place,
     terms: Terms,
     transfers: BTreeSet<TransferId>,
-    nodes: BTreeSet<Address>,
+    /// With its bytes for each.
+    nodes: BTreeMap<Address, u64>,
 }
 
 #[derive(Default)]
@@ -96,14 +104,13 @@ impl Turns {
         is_short
     }
 
-    pub fn wait(&mut self, terms: &Terms, priority: u8, id: TransferId, node: &Address) {
+    pub fn wait(&mut self, terms: &Terms, priority: u8, id: TransferId, node: &Address, bytes: u64) {
         let (transfers, nodes) = Default::default();
         let new = Waiting { place: (Reverse(priority), terms.id), terms: *terms, transfers, nodes };
         let call = self.waiting.entry(terms.id).or_insert(new);
         call.transfers.insert(id);
-        if call.nodes.insert(node.clone()) {
-            self.queues.entry(node.clone()).or_default().insert(call.place);
-        }
+        *call.nodes.entry(node.clone()).or_default() += bytes;
+        self.queues.entry(node.clone()).or_default().insert(call.place);
     }
 
     /// A transfer has ended before it started.
@@ -114,10 +121,12 @@ impl Turns {
     }
 
     /// A call whose transfers may all start now.
-    pub fn next(&mut self) -> Option<(Terms, BTreeSet<TransferId>)> {
+    pub fn next(&mut self, now: Time, nodes: &Nodes) -> Option<(Terms, BTreeSet<TransferId>)> {
         self.waiting.first_key_value()?;
-        self.on_spare.retain(|call| self.moving.contains_key(call));
-        let call = self.next_in_turn().or_else(|| self.next_on_spare().inspect(|&call| _ = self.on_spare.insert(call)));
+        self.on_spare.retain(|call, _| self.moving.contains_key(call));
+        let call = self
+            .next_in_turn()
+            .or_else(|| self.next_on_spare(now, nodes).inspect(|&call| _ = self.on_spare.insert(call, now)));
         call.map(|call| self.take_waiting(call))
     }
 
@@ -135,23 +144,25 @@ impl Turns {
         let firsts = self.queues.iter().filter(|(node, _)| has_room(*node)).filter_map(|(_, queue)| queue.first());
         let &(_, call) = firsts.min()?;
         // It takes along any older call that waits for one of its nodes, which would otherwise never get there.
-        let &(_, oldest) = self.waiting[&call].nodes.iter().filter_map(|node| self.queues[node].first()).min()?;
+        let &(_, oldest) = self.waiting[&call].nodes.keys().filter_map(|node| self.queues[node].first()).min()?;
         Some(oldest)
     }
 
-    fn next_on_spare(&self) -> Option<CallId> {
-        if self.on_spare.len() >= self.share() {
+    fn next_on_spare(&self, now: Time, nodes: &Nodes) -> Option<CallId> {
+        if self.on_spare.values().filter(|since| now - **since < SPARE_LEASE).count() >= self.share() {
             return None;
         }
         let is_idle = |node: &Address| !self.busy.0.contains_key(node);
+        let is_free = self.on_spare.len() < self.share();
+        let will_do = |(node, &bytes)| is_idle(node) && (is_free || nodes.expected(node, bytes) < SPARE_LEASE);
         let places = self.queues.iter().filter(|(node, _)| is_idle(node)).flat_map(|(_, queue)| queue);
-        let fit = places.take(MOST_SEARCHED).filter(|(_, call)| self.waiting[call].nodes.iter().all(is_idle));
+        let fit = places.take(MOST_SEARCHED).filter(|(_, call)| self.waiting[call].nodes.iter().all(will_do));
         fit.min().map(|&(_, call)| call)
     }
 
     fn take_waiting(&mut self, call: CallId) -> (Terms, BTreeSet<TransferId>) {
         let Waiting { place, terms, transfers, nodes } = self.waiting.remove(&call).expect("it waits");
-        for node in nodes {
+        for node in nodes.into_keys() {
             if self.queues.get_mut(&node).is_some_and(|queue| queue.remove(&place) && queue.is_empty()) {
                 self.queues.remove(&node);
             }

@@ -2,6 +2,7 @@
 
 mod groups;
 mod keeps;
+mod lanes;
 mod loads;
 mod local_cache;
 mod masters;

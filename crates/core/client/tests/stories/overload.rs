@@ -631,6 +631,36 @@ fn spare_turns_are_few_and_cost_an_older_call_no_turn() {
     assert_eq!((stage.running.len(), stage.running[35].call), (32 + 4, older));
 }
 
+/// B1932.
+#[test]
+fn slow_nodes_on_the_spare_turns_hold_up_a_load_from_a_healthy_node_only_briefly() {
+    for slow in [4, 12] {
+        let mut stage = Stage::new();
+        (0..24).for_each(|_| _ = striped_load(&mut stage, 0..2));
+        (10..10 + slow).for_each(|number| _ = load(&mut stage, &[number]));
+        stage.trickle_ms(1000);
+        for _ in 0..20 {
+            let healthy = load(&mut stage, &[8]);
+            let position = stage.running.iter().position(|job| job.call == healthy).expect("it has a turn");
+            stage.end(position, Ok(()));
+            assert_eq!(stage.statuses(healthy), [Hit]);
+        }
+    }
+}
+
+#[test]
+fn when_every_node_has_been_slow_no_spare_turn_is_given_again() {
+    let mut stage = Stage::new();
+    striped_load(&mut stage, 10..50);
+    stage.trickle_ms(400);
+    stage.finish_all();
+    stage.sent.clear();
+    (0..16).for_each(|_| _ = striped_load(&mut stage, 0..2));
+    (10..50).for_each(|number| _ = load(&mut stage, &[number]));
+    stage.trickle_ms(1000);
+    assert_eq!(stage.running.len(), 32 + 4);
+}
+
 /// B1858.
 #[test]
 fn a_copy_whose_session_broke_is_tried_again_though_the_other_is_silent_or_overloaded() {
