@@ -101,10 +101,11 @@ fn a_node_refuses_a_later_kind_of_transfer_and_keeps_the_session() {
     let site = Site::secured(spec(1, 1));
     let mut peer = Peer::dial(&site.endpoint("acme"), &site.cluster.nodes[0].address, TenantId::of("acme")).unwrap();
     let begin = wire::from_slice::<Begin>(&kvkeep_fuzz::encodings::<Begin>(1).next().unwrap()).unwrap();
+    let begin = Begin { range: None, ..begin };
     let message = ToNode::Begin(begin.clone());
-    for later in
-        [replace(&message, &begin.request, &NEW_KIND), replace(&message, &begin, &with_new_field(&begin, true))]
-    {
+    let before_range = |request: Vec<u8>| Raw([request, wire::to_vec(&begin.range)].concat());
+    let [request, new_kind] = [wire::to_vec(&begin.request), wire::to_vec(&NEW_KIND)].map(before_range);
+    for later in [replace(&message, &request, &new_kind), replace(&message, &begin, &with_new_field(&begin, true))] {
         peer.send(&(NEW_KIND, 1u8), &[]).and_then(|()| peer.send(&later, &[])).unwrap();
         assert_eq!(peer.hear().unwrap().0, FromNode::Ended(begin.id, Err(Refusal::Unsupported)));
     }

@@ -236,6 +236,8 @@ fn send_first_chunk(listener: &TcpListener, identity: Identity, body: &[u8]) -> 
         // On a slow machine, a reader may give up before it has asked.
         let Ok(mut lane) = kvkeep_test_peer::accept(&endpoint, listener.accept()?.0) else { continue };
         let asked = block_on(async {
+            // Join and Here come first.
+            lane.receiver.next::<ToNode>().await?;
             lane.receiver.next::<ToNode>().await?;
             lane.receiver.next().await
         });
