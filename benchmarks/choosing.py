@@ -84,7 +84,7 @@ def latency(cluster, args):
 
 def offer(file, args, talks, start):
     """Returns how many choices it made, and how many found the whole conversation."""
-    clients = [Client(file) for _ in range(args.clients // args.processes)]
+    clients = [Client(file, streams=1) for _ in range(args.clients // args.processes)]
     queues, prompts = [client.queue() for client in clients], [keys_of(talk, LENGTH) for talk in talks]
     made, matched, due = 0, collections.Counter(), start
     while due < start + args.seconds:

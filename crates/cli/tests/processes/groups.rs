@@ -2,8 +2,8 @@
 
 use std::{fs, path::PathBuf, time::Duration};
 
-use kvkeep::{Client, Config};
-use kvkeep_cluster::{Cluster, Process};
+use kvkeep::{Client, Config, Status};
+use kvkeep_cluster::{Cluster, PATIENCE, Process};
 use kvkeep_net::cluster_file;
 use kvkeep_protocol::{GroupList, TenantId, admin::AdminRequest};
 use serde_json::Value;
@@ -215,7 +215,7 @@ fn a_quota_stays_whole_as_groups_are_added_retired_and_replaced() -> Result<()> 
     kept.put(&cache.client(1)?.with_keep(Some(Duration::from_secs(600))))?;
     cache.run(&["groups", "retire", "0"]).fails(1, "first group can't be retired");
     cache.run(&["groups", "retire", "1"]).fails(1, "kept or pinned");
-    let live = cache.list();
+    let (live, location) = (cache.list(), worker.in_group(1).put("key", b"old").and(worker.in_group(1).locate("key"))?);
     cache.run(&["groups", "retire", "1", "--force"]).succeeds();
     is_divided(&cache, &[1, 3]);
     run_with(&live.to_string(), &["purge", TENANT]).fails(1, "was retired");
@@ -231,6 +231,10 @@ fn a_quota_stays_whole_as_groups_are_added_retired_and_replaced() -> Result<()> 
     cache.run(&["groups", "balance"]).succeeds();
     is_divided(&cache, &[1, 2, 3]);
     assert_eq!((kept.hits(&cache.client(1)?)?.len(), cache.list().line(2)), (0, live.line(2)));
+    eventually("the worker to use the successor", || {
+        Ok(worker.in_group(1).put("key", b"new")?.status == Status::Saved)
+    })?;
+    assert_eq!(worker.read_into(&location.unwrap(), &mut [0; 3])?.status, Status::Unavailable);
 
     cache.run(&["quota", TENANT, "none"]).succeeds();
     assert_eq!(cache.shares(), [None; 3]);
@@ -296,5 +300,21 @@ fn a_file_that_is_reordered_cut_short_or_damaged_moves_no_node() -> Result<()> {
     node.restart()?;
     eventually("its objects", || Ok(objects.hits(&cache.client(1)?)? == objects))?;
     assert_eq!(cache.groups[0].status()?.namespaces.len(), 3);
+    Ok(())
+}
+
+#[test]
+fn standbys_answer_a_choice_and_one_credential_opens_every_group() -> Result<()> {
+    let cluster = Cluster::start(crowded(Spec { groups: 2, tenants: vec![TENANT.into()], ..as_shipped(3, 2) }))?;
+    let keys = ["system", "first turn", "second turn"];
+    for _ in 0..4 {
+        // Each client has its own order of masters.
+        let client = Client::new(cluster.client_config(TENANT))?.with_timeout(PATIENCE);
+        client.remove_many(&keys)?;
+        client.in_group(1).save_prefix(&keys[..2], [b"k0v0", b"k1v1"])?;
+        let mut buffers = [[0; 4]; 3];
+        eventually("the second group", || Ok(client.choose(&keys)?.source.load_prefix(&keys, &mut buffers)? == 2))?;
+        assert_eq!(buffers, [*b"k0v0", *b"k1v1", [0; 4]]);
+    }
     Ok(())
 }
