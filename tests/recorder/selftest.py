@@ -311,7 +311,12 @@ def doctor(record, facts):
             for b in ops
             if b.status == "THERE" and a.end < b.start and b.end < a.start + a.keep
         )
-        if "/kept" in name and not any(op.kind == "remove" for op in ops) and (look := next(looks, None)):
+        if (
+            "/kept" in name
+            and not name.startswith("other")
+            and not any(op.kind == "remove" for op in ops)
+            and (look := next(looks, None))
+        ):
             caught["an evicted keep"] = "keep" in rules(
                 name, [op._replace(status="MISS") if op is look else op for op in ops], facts
             )

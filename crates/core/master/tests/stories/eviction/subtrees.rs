@@ -209,6 +209,25 @@ fn a_block_whose_commit_is_in_the_log_goes_after_the_chain_that_is_evicted_meanw
     });
 }
 
+/// B2420.
+#[test]
+fn a_save_that_counts_on_a_removed_block_is_declined_and_evicts_nothing() {
+    let (mut stage, rng) = (Stage::with_nodes(2), &mut SmallRng::seed_from_u64(0));
+    let keys = save_prompts(&mut stage, 1, 8, 1, rng).remove(0);
+    for &key in &keys[1..3] {
+        let Found::Hit(Stored { object, .. }) = stage.find(key) else { panic!() };
+        stage.try_ask(CLIENT, Request::Remove { key: key.into(), object: Some(object) });
+    }
+    stage.pass_ms(100);
+    let late = Reserve { counts_on_parent: true, ..next_block(&mut stage, &keys[..2], keys[2]) };
+    assert_eq!(stage.reserve(CLIENT, &late), Reserved::Declined);
+    for _ in 0..4 {
+        save_prompts(&mut stage, 1, 8, 1, rng);
+        stage.pass_ms(500);
+    }
+    assert_eq!((stored(&stage, &keys), stage.master.catalog().evicted()), (6, 0));
+}
+
 /// As an engine with a sliding window saves them.
 #[test]
 fn blocks_are_saved_after_one_that_was_never_stored_or_was_evicted_long_ago() {

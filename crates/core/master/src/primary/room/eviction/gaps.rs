@@ -15,7 +15,7 @@ use kvkeep_protocol::{
 };
 
 use super::{Evictions, InChain, growing::REVIEW_PERIOD};
-use crate::{context::Context, primary::room::reservations::Reservations};
+use crate::{context::Context, primary::room::reservations::Reservations, ranking::evicted::RecentEvictions};
 
 /// As many as there may be reservations.
 const MAX_RETURNING: usize = 1 << 18;
@@ -23,6 +23,8 @@ const MAX_RETURNING: usize = 1 << 18;
 pub(super) struct Gaps {
     /// The blocks that saves are to store, though they have no grant now. Each has its save's deadline.
     returning: KeyedMap<Name, Time>,
+    /// The gaps that are known only because a client counted on them. They may have been removed, so nothing is evicted for them.
+    counted_on: RecentEvictions,
     /// The objects stored since the policy's last turn began, whose links it may not know.
     unlinked: Vec<Name>,
     /// Those of the turn before.
@@ -36,6 +38,7 @@ impl Gaps {
     pub fn new(hash_seed: u64) -> Self {
         Self {
             returning: KeyedHash::map(hash_seed),
+            counted_on: RecentEvictions::new(hash_seed),
             unlinked: Vec::new(),
             unchecked: Vec::new(),
             last_saved: None,
@@ -54,17 +57,22 @@ impl Gaps {
 }
 
 impl Evictions {
-    /// Whether a block is a victim or was evicted lately, and no save is about to store it again.
+    /// Whether a block is a victim, or was evicted or counted on in vain lately, and no save is about to store it again.
     pub fn is_gap(&self, cx: &Context, reservations: &Reservations, block: Name) -> bool {
-        self.is_evicted(cx, block) && !self.gaps.returning.contains_key(&block) && reservations.get(block).is_none()
+        self.is_missed(cx, block) && !self.gaps.returning.contains_key(&block) && reservations.get(block).is_none()
     }
 
     /// A client saw this block stored. If it is missing now, it is a gap, whenever and however it went.
-    pub fn counted_on(&self, cx: &mut Context, reservations: &Reservations, block: Name) {
+    pub fn counted_on(&mut self, cx: &Context, reservations: &Reservations, block: Name) {
         let is_missing = cx.catalog.copies(block).next().is_none() && reservations.get(block).is_none();
         if is_missing && !probe::broken(Guard::NoLateSaveBehindGap) {
-            cx.ranking.evicted.insert(cx.now, block);
+            self.gaps.counted_on.insert(cx.now, block);
         }
+    }
+
+    fn is_missed(&self, cx: &Context, block: Name) -> bool {
+        self.is_evicted(cx, block)
+            || self.gaps.counted_on.contains(cx.now, block) && cx.catalog.copies(block).next().is_none()
     }
 
     fn is_evicted(&self, cx: &Context, block: Name) -> bool {
@@ -77,7 +85,7 @@ impl Evictions {
 
     /// A save waits to store the run that ends with this block.
     pub fn offered(&mut self, cx: &Context, block: Name, deadline: Time) {
-        if self.is_evicted(cx, block) {
+        if self.is_missed(cx, block) {
             self.may_return(block, deadline);
         }
     }
@@ -93,6 +101,9 @@ impl Evictions {
     pub fn widen_gap(&mut self, cx: &mut Context, gap: Name, block: Name) {
         probe::reached("master: a save went on from an evicted block");
         self.gaps.returning.remove(&block);
+        if !self.is_evicted(cx, gap) {
+            return self.gaps.counted_on.insert_behind(cx.now, gap, block);
+        }
         cx.ranking.evicted.insert_behind(cx.now, gap, block);
         self.gaps.unlinked.extend(cx.ranking.early_child(block).map(|key| Name { key, ..block }));
     }
@@ -116,6 +127,7 @@ impl Evictions {
             if let Some(slot) = catalog.copies(name).next()
                 && let Some(key) = catalog.parent_of(catalog.record(slot))
                 && self.is_gap(cx, reservations, Name { key, ..name })
+                && self.is_evicted(cx, Name { key, ..name })
                 && !cx.ranking.is_pinned(catalog, slot)
                 && !probe::broken(Guard::WholeSubtrees)
             {
