@@ -15,7 +15,9 @@ import random
 import signal
 import tempfile
 import time
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 from kvkeep import Client, Status
 from kvkeep._local_cluster import LocalCluster
@@ -23,11 +25,11 @@ from kvkeep._local_cluster import LocalCluster
 SYSTEM, TURN, LENGTH, BLOCK = 50, 24, 1100, 32
 
 
-def keys_of(talk, length):
+def keys_of(talk: int, length: int) -> list[bytes]:
     return [b"%015d/%016d" % (talk if depth >= SYSTEM else 0, depth) for depth in range(length)]
 
 
-def fill(file, talks):
+def fill(file: str, talks: Sequence[int]) -> None:
     """Each conversation goes to one group, and its system prompt to all."""
     with Client(file, timeout=60) as client:
         for talk in talks:
@@ -36,7 +38,7 @@ def fill(file, talks):
             assert set(group.save_prefix(keys, keys[SYSTEM:])) == {Status.SAVED}
 
 
-def quantiles(times):
+def quantiles(times: list[float]) -> str:
     times = sorted(times)
     return (
         ", ".join(f"p{100 * part:g} {times[int(part * len(times))] * 1e3:.2f}" for part in (0.5, 0.99, 0.999)) + " ms"
@@ -44,7 +46,7 @@ def quantiles(times):
 
 
 @contextlib.contextmanager
-def frozen(cluster, group):
+def frozen(cluster: LocalCluster, group: int) -> Iterator[None]:
     pids = [it["pid"] for it in cluster.processes.values() if it["group"] == group]
     try:
         for pid in pids:
@@ -55,11 +57,11 @@ def frozen(cluster, group):
             os.kill(pid, signal.SIGCONT)
 
 
-def latency(cluster, args):
+def latency(cluster: LocalCluster, args: argparse.Namespace) -> None:
     fill(cluster.cluster_file, talks := range(1, 200))
     buffers = [bytearray(BLOCK) for _ in range(LENGTH)]
 
-    def measure(label, client, talks):
+    def measure(label: str, client: Client, talks: Sequence[int]) -> None:
         times, short = collections.defaultdict(list), 0
         for number in range(args.loads):
             keys, chooses = keys_of(talk := random.choice(talks), LENGTH), number % 2
@@ -82,11 +84,11 @@ def latency(cluster, args):
             measure("frozen", client, [talk for talk in talks if talk % args.groups])
 
 
-def offer(file, args, talks, start):
+def offer(file: str, args: argparse.Namespace, talks: Sequence[int], start: float) -> tuple[int, int]:
     """Returns how many choices it made, and how many found the whole conversation."""
     clients = [Client(file, streams=1) for _ in range(args.clients // args.processes)]
     queues, prompts = [client.queue() for client in clients], [keys_of(talk, LENGTH) for talk in talks]
-    made, matched, due = 0, collections.Counter(), start
+    made, matched, due = 0, collections.Counter[int | None](), start
     while due < start + args.seconds:
         time.sleep(max(0, due - time.monotonic()))
         queue = queues[made % len(queues)]
@@ -98,15 +100,15 @@ def offer(file, args, talks, start):
     return made, matched[LENGTH - TURN]
 
 
-def cpu_seconds(pid):
+def cpu_seconds(pid: int) -> float:
     return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
 
 
-def probes(cluster, args):
+def probes(cluster: LocalCluster, args: argparse.Namespace) -> None:
     shares = [range(1 + at, 1 + args.conversations, args.processes) for at in range(args.processes)]
     masters = [it for it in cluster.processes.values() if it["role"] == "master"]
 
-    def cores(work):
+    def cores(work: Callable[[], Any]) -> tuple[list[float], float, Any]:
         before, began = [cpu_seconds(it["pid"]) for it in masters], time.monotonic()
         result, took = work(), time.monotonic() - began
         return [(cpu_seconds(it["pid"]) - was) / took for it, was in zip(masters, before, strict=True)], took, result
@@ -120,7 +122,7 @@ def probes(cluster, args):
         time.sleep(start - time.monotonic())
         busy, took, counts = cores(offered.get)
     made, whole = map(sum, zip(*counts, strict=True))
-    added = collections.Counter()
+    added = collections.defaultdict[int, float](float)
     for master, with_probes, without in zip(masters, busy, idle, strict=True):
         added[master["group"]] += with_probes - without
     print(f"{made / took:.0f} choices a second, of which {whole / made:.2%} found their conversation")
@@ -128,36 +130,38 @@ def probes(cluster, args):
     print(f"a choice cost each group {max(added.values()) * took / made * 1e6:.1f} microseconds at most")
 
 
-def growth(cluster, args):
+def growth(cluster: LocalCluster, args: argparse.Namespace) -> None:
     lines, file = Path(cluster.cluster_file).read_text().splitlines(), Path(args.folder, "cluster")
     file.write_text("".join(f"{line}\n" for line in lines[:-1]))
     talks, new = [[random.getrandbits(40), args.system] for _ in range(20)], args.groups - 1
 
-    def play(client, requests, pause):
-        saves, blocks, short = collections.Counter(), collections.Counter(), 0
+    def play(client: Client, requests: int, pause: float) -> tuple[str, int]:
+        saves, blocks, short = collections.Counter[int](), collections.Counter[int](), 0
         for _ in range(requests):
             talk = random.choice(talks)
             keys = [b"%015d/%016d" % (talk[0] * (at >= args.system), at) for at in range(talk[1] + TURN)]
             choice, buffers = client.choose(keys), [bytearray(BLOCK) for _ in keys]
             loaded = choice.source.load_prefix(keys, buffers)
             assert buffers[:loaded] == keys[:loaded]
-            choice.target.save_prefix(keys, keys[min(loaded, choice.held) :])
+            first = loaded if choice.held is None else min(loaded, choice.held)
+            choice.target.save_prefix(keys, keys[first:])
             saves[choice.target.group] += 1
-            blocks[choice.target.group] += len(keys) - min(loaded, choice.held)
+            blocks[choice.target.group] += len(keys) - first
             short += loaded < talk[1]
             talk[:] = [talk[0], len(keys)] if random.random() < 0.9 else [random.getrandbits(40), args.system]
             time.sleep(pause)
         return f"{saves[new] / requests:.0%} of the saves and {blocks[new] / blocks.total():.0%} of the blocks", short
 
     with Client(file) as client:
-        play(client, 30, 0), play(client, 20, 1 / args.light_rate)
+        play(client, 30, 0)
+        play(client, 20, 1 / args.light_rate)
         file.write_text("".join(f"{line}\n" for line in lines))
         for period in range(1, 1 + args.minutes):
             share, short = play(client, round(60 * args.light_rate), 1 / args.light_rate)
             print(f"minute {period}: the new group took {share}, and {short} loads were short")
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("part", choices=["latency", "probes", "growth"])
     parser.add_argument("--groups", type=int, default=4)

@@ -6,6 +6,7 @@ import json
 import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from typing import IO, Any
 
 from kvkeep._local_cluster import KVKEEP
 
@@ -19,12 +20,12 @@ GENERATED = {
 GROUPS = (1, 8, 16)
 
 
-def measure(flags, groups):
+def measure(flags: list[str], groups: int) -> Any:
     command = [KVKEEP, "bench", "policy", *flags, "--disks", "16", "--groups", str(groups), "--json"]
     return json.loads(subprocess.run(command, check=True, capture_output=True, text=True).stdout)
 
 
-def widen(trace, file, times):
+def widen(trace: str, file: IO[str], times: int) -> None:
     """Writes so many copies of a trace side by side, which share only their first blocks."""
     with open(trace) as lines:
         for request in map(json.loads, lines):
@@ -34,7 +35,7 @@ def widen(trace, file, times):
     file.flush()
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--trace", help="the public conversation trace, which is played 16 times side by side")
     args = parser.parse_args()

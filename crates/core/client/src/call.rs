@@ -11,7 +11,7 @@ use kvkeep_protocol::{
 
 use crate::{
     Stream,
-    choice::Chosen,
+    choice::{Chosen, Prompt},
     encryption::{self, MAX_ENCRYPTED_BYTES, Secret},
 };
 
@@ -84,9 +84,7 @@ pub enum Call {
         keys: Vec<KeyDigest>,
     },
     /// The groups in which to load and to save this prompt. Does not count as a use.
-    Choose {
-        keys: Vec<KeyDigest>,
-    },
+    Choose(Prompt),
 }
 
 impl Call {

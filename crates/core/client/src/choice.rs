@@ -7,6 +7,8 @@
 
 mod search;
 
+use std::{fmt, sync::Arc};
+
 use kvkeep_protocol::KeyDigest;
 
 pub(crate) use self::search::Search;
@@ -19,6 +21,26 @@ const MOST_SPREAD: f64 = 4.0;
 const STEEPNESS: i32 = 8;
 /// A group's writes change its weight in the draw by this factor at most, either way.
 const MOST_BIAS: f64 = 2.0;
+
+/// A prompt whose keys are digested only when they are needed. A choice needs a twentieth of a long one's.
+#[derive(Clone)]
+pub struct Prompt {
+    pub length: usize,
+    /// Gives the key at a position.
+    pub digest: Arc<dyn Fn(usize) -> KeyDigest + Send + Sync>,
+}
+
+impl From<Vec<KeyDigest>> for Prompt {
+    fn from(keys: Vec<KeyDigest>) -> Self {
+        Self { length: keys.len(), digest: Arc::new(move |at| keys[at]) }
+    }
+}
+
+impl fmt::Debug for Prompt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a prompt of {} keys", self.length)
+    }
+}
 
 /// What one group says of a prompt, and of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,9 +78,9 @@ pub struct Chosen {
 }
 
 /// Without an offer, both groups are the first. Equal arguments give equal choices in every process.
-pub fn choose(keys: &[KeyDigest], offers: &[Offer]) -> Chosen {
+pub fn choose(prompt: &Prompt, offers: &[Offer]) -> Chosen {
     let Some(matched) = offers.iter().map(|offer| offer.held).max() else { return Chosen::default() };
-    let anchor = keys.get(matched).or(keys.last()).copied().unwrap_or_default();
+    let anchor = prompt.length.checked_sub(1).map(|last| (prompt.digest)(last.min(matched))).unwrap_or_default();
     let mean_load = offers.iter().map(Offer::writes).sum::<f64>() / offers.iter().map(Offer::size).sum::<f64>();
     let weight = |offer: &Offer| offer.size() * (mean_load / offer.load()).clamp(1.0 / MOST_BIAS, MOST_BIAS);
     // Weighted rendezvous hashing: a group that comes or goes changes no draw among the others.
@@ -67,7 +89,7 @@ pub fn choose(keys: &[KeyDigest], offers: &[Offer]) -> Chosen {
     let draw = |least| offers.iter().filter(|offer| offer.held >= least).max_by(is_better);
     let [source, drawn] = [matched, 0].map(|least| draw(least).expect("some group holds that many"));
 
-    let (new, again) = (keys.len().saturating_sub(matched) as f64, (matched - drawn.held) as f64);
+    let (new, again) = (prompt.length.saturating_sub(matched) as f64, (matched - drawn.held) as f64);
     let shortfall = (1.0 - drawn.load() / source.load()).max(0.0);
     let spread = LEAST_SPREAD + MOST_SPREAD * shortfall.powi(STEEPNESS);
     let is_worth_it = fraction(anchor, u64::MAX) * again < spread * new;

@@ -157,7 +157,7 @@ impl Call {
             | Call::LocatePrefix { .. }
             | Call::Prefetch { .. }
             | Call::Locate { .. }
-            | Call::Choose { .. }
+            | Call::Choose(_)
             | Call::Remove { .. } => (&mut [], &mut []),
         };
         sizes.iter_mut().for_each(|size| *size = stored_size(*size));

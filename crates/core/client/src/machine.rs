@@ -192,7 +192,7 @@ impl Machine {
         let is_put = matches!(call, Call::Put { .. });
         let is_reading = matches!(call, Call::Get { .. } | Call::Read { .. } | Call::ReadPrefix { .. });
         let recompute = recompute.filter(|_| is_locating || is_reading);
-        let timeout = if matches!(call, Call::Choose { .. }) { timeout.min(LONGEST_CHOICE) } else { timeout };
+        let timeout = if matches!(call, Call::Choose(_)) { timeout.min(LONGEST_CHOICE) } else { timeout };
         let terms = Terms {
             id,
             began: now,
@@ -215,7 +215,7 @@ impl Machine {
         let cluster = clusters().max_by_key(|&cluster| Some(cluster) != self.groups[group].cluster);
         let work = match call {
             Call::Remove { keys } => Work::Removal(Removal::new(id, keys, self.live_groups())),
-            Call::Choose { keys } => Work::Search(Search::new(terms, keys, self.live_groups())),
+            Call::Choose(prompt) => Work::Search(Search::new(terms, prompt, self.live_groups())),
             call => Work::InGroup { group, cluster, task: self.task(group, terms, call) },
         };
         let is_homeless = !is_listed && matches!(work, Work::InGroup { .. });
@@ -261,7 +261,7 @@ impl Machine {
                     Some(keep) => Box::new(KeptSave::new(terms, chain, options, keep)),
                 }
             }
-            Call::Remove { .. } | Call::Choose { .. } => unreachable!("these go to every group"),
+            Call::Remove { .. } | Call::Choose(_) => unreachable!("these go to every group"),
         }
     }
 

@@ -5,11 +5,13 @@ use std::{
     marker::PhantomData,
     num::NonZeroU64,
     ops::Range,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use kvkeep_client_core::{
     Call, CallError, CallId, Location, PutOptions, Recompute, Stream,
+    choice::Prompt,
     encryption::{EncryptedKeys, Secret},
 };
 use kvkeep_protocol::{KeyDigest, TenantId, limits::MAX_KEY_BYTES, objects::Lead};
@@ -311,17 +313,19 @@ impl<'a> Operation<'a> {
             }
             _ => 0,
         };
-        let keys = self.keys.iter().skip(unused);
+        let digest = move |key: &[u8]| encrypted_keys.map_or_else(|| KeyDigest::of(tenant, key), |it| it.derive(key).0);
+        let keys = || self.keys.iter().skip(unused);
         let (keys, secrets): (Vec<_>, Option<Vec<_>>) = match (kind, encrypted_keys) {
             // A location says itself whether its object is encrypted, whichever client reads it.
             (Kind::ReadInto | Kind::FinishGet | Kind::ReadPrefix, _) => {
                 (Vec::new(), self.locations.iter().map(|it| it.secret.clone()).collect())
             }
+            (Kind::Choose, _) => (Vec::new(), None),
             (_, Some(encrypted)) => {
-                let (digests, secrets) = keys.map(|key| encrypted.derive(key)).unzip();
+                let (digests, secrets) = keys().map(|key| encrypted.derive(key)).unzip();
                 (digests, Some(secrets))
             }
-            (_, None) => (keys.map(|key| KeyDigest::of(tenant, key)).collect(), None),
+            (_, None) => (keys().map(|key| KeyDigest::of(tenant, key)).collect(), None),
         };
         // A save's buffers go with its last keys.
         for (buffer, secret) in self.buffers.iter_mut().rev().zip(secrets.iter().flatten().rev()) {
@@ -348,14 +352,19 @@ impl<'a> Operation<'a> {
             },
             Kind::Put => Call::Put { keys, skipped: 0, beside: None, sizes, prefix: false, options, keep },
             Kind::SavePrefix => {
-                let digest = |key| encrypted_keys.map_or_else(|| KeyDigest::of(tenant, key), |it| it.derive(key).0);
                 let mut lead = self.beside.iter().map(digest);
                 let beside = lead.next().map(|key| Lead { key, parent: lead.next() });
                 let skipped = self.skipped.saturating_add(unused);
                 Call::Put { keys, skipped, beside, sizes, prefix: true, options, keep }
             }
             Kind::Remove => Call::Remove { keys },
-            Kind::Choose => Call::Choose { keys },
+            Kind::Choose => {
+                let Keys { bytes, ranges } = self.keys;
+                Call::Choose(Prompt {
+                    length: ranges.len(),
+                    digest: Arc::new(move |at| digest(&bytes[ranges[at].clone()])),
+                })
+            }
         };
         let call = if secrets.is_some() { call.encrypted()? } else { call };
         Ok(Prepared { kind, times, stream, group, call, buffers: self.buffers, secrets })

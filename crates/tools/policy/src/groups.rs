@@ -1,6 +1,8 @@
 //! Shares the disks among groups, and sends each request where the clients' rule chooses. With one group that is a plain [`Cache`].
 
-use kvkeep_client_core::choice::{Chosen, Offer, Preference, choose};
+use std::sync::Arc;
+
+use kvkeep_client_core::choice::{Chosen, Offer, Preference, Prompt, choose};
 use kvkeep_protocol::{Time, limits::BLOCK_BYTES, objects::Probed};
 
 use crate::cache::{Cache, digest};
@@ -55,8 +57,9 @@ impl Groups {
             recent_writes: self.recent_writes[group] as u64,
             preference: Preference::Plain,
         };
-        let keys = Vec::from_iter(chain.iter().copied().map(digest));
-        choose(&keys, &Vec::from_iter(self.caches.iter().enumerate().map(offer)))
+        let blocks = chain.to_vec();
+        let prompt = Prompt { length: chain.len(), digest: Arc::new(move |at| digest(blocks[at])) };
+        choose(&prompt, &Vec::from_iter(self.caches.iter().enumerate().map(offer)))
     }
 
     /// The busiest group's writes for its size, over the mean.

@@ -248,8 +248,8 @@ impl World {
             | Call::LocatePrefix { keys, .. }
             | Call::Prefetch { keys }
             | Call::Get { keys, .. }
-            | Call::Choose { keys }
             | Call::Remove { keys } => keys.clone(),
+            Call::Choose(_) => unreachable!("no one world makes a choice"),
             Call::Put { keys, sizes, .. } => keys[keys.len() - sizes.len()..].to_vec(),
             Call::ReadPrefix { locations, .. } => locations.iter().map(|location| location.key).collect(),
             Call::Locate { key } | Call::Read { location: Location { key, .. }, .. } => vec![*key],

@@ -270,7 +270,7 @@ impl<'a> Groups<'a> {
             let tenant = world.tenant_of(host);
             keys.iter().filter(|_| is_remove).for_each(|&key| world.oracle.removing(Name { tenant, key }));
         }
-        let call = if is_remove { Call::Remove { keys: keys.clone() } } else { Call::Choose { keys: keys.clone() } };
+        let call = if is_remove { Call::Remove { keys: keys.clone() } } else { Call::Choose(keys.clone().into()) };
         let timeout = *[TIMEOUT / 30, TIMEOUT / 5, TIMEOUT].choose(&mut self.rng).expect("there are choices");
         self.worlds[self.current].drive_client(host, |machine, now| {
             let id = machine.start(now, call, timeout).expect("the call is well formed");

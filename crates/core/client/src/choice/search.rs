@@ -4,9 +4,11 @@
 //! is the prompt's end, where a conversation's last turn stopped, so one round is usually exact for the group that matters.
 //! Only a group that could be chosen is asked again, about the keys between its bounds.
 
+use std::collections::BTreeMap;
+
 use kvkeep_protocol::{KeyDigest, RequestId, Time, limits::MAX_PROBED_KEYS, objects::Probed};
 
-use super::{Chosen, Offer, choose};
+use super::{Chosen, Offer, Prompt, choose};
 use crate::{
     Outcome,
     context::{Process, Step},
@@ -20,7 +22,9 @@ const DENSE_TAIL: usize = 40;
 
 pub(crate) struct Search {
     terms: Terms,
-    keys: Vec<KeyDigest>,
+    prompt: Prompt,
+    /// By position, those that have been sent.
+    keys: BTreeMap<usize, KeyDigest>,
     /// None if there is only one group.
     inquiries: Vec<Inquiry>,
     first_answer: Option<Time>,
@@ -80,17 +84,17 @@ impl Inquiry {
 }
 
 impl Search {
-    pub fn new(terms: Terms, keys: Vec<KeyDigest>, groups: impl Iterator<Item = usize>) -> Self {
+    pub fn new(terms: Terms, prompt: Prompt, groups: impl Iterator<Item = usize>) -> Self {
         let inquiries = groups.map(|group| Inquiry {
             group,
             offer: None,
-            most: keys.len(),
+            most: prompt.length,
             sample: Vec::new(),
             stage: Stage::Answered,
         });
         let mut inquiries = Some(Vec::from_iter(inquiries)).filter(|all| all.len() > 1).unwrap_or_default();
         inquiries.iter_mut().for_each(Inquiry::ask);
-        Self { terms, keys, inquiries, first_answer: None, asked_again: None }
+        Self { terms, prompt, keys: BTreeMap::new(), inquiries, first_answer: None, asked_again: None }
     }
 
     /// Without an `answer`, the group's masters don't know probes.
@@ -141,7 +145,11 @@ impl Search {
             let mut hedge_at = probes.first().and_then(|&id| masters.owed_probe(id)?).filter(|_| !*is_hedged);
             let is_second = hedge_at.take_if(|at| *at <= now).is_some();
             if probes.is_empty() || is_second {
-                let keys = inquiry.sample.iter().map(|&at| self.keys[at]).collect();
+                let keys = inquiry
+                    .sample
+                    .iter()
+                    .map(|&at| *self.keys.entry(at).or_insert_with(|| (self.prompt.digest)(at)))
+                    .collect();
                 let id = masters.probe(now, self.terms.id, keys, is_second, &mut process.effects);
                 probes.extend(id);
                 *is_hedged = is_second;
@@ -166,7 +174,7 @@ impl Search {
         if let Some(asked) = self.asked_again {
             return Some(asked + (first - self.terms.began) + PROBE_PATIENCE);
         }
-        let missing = (self.keys.len() - self.longest()) as f64 / self.keys.len().max(1) as f64;
+        let missing = (self.prompt.length - self.longest()) as f64 / self.prompt.length.max(1) as f64;
         Some(first + PROBE_PATIENCE.mul_f64((2.0 * missing).min(1.0)).max(LEAST_PATIENCE))
     }
 
@@ -193,7 +201,7 @@ impl Search {
 
     fn chosen(&self, held: impl Fn(&Inquiry) -> usize) -> Chosen {
         let offers = self.inquiries.iter().filter_map(|it| Some(Offer { held: held(it), ..it.offer? }));
-        choose(&self.keys, &Vec::from_iter(offers))
+        choose(&self.prompt, &Vec::from_iter(offers))
     }
 
     /// Chooses by what is known so far.

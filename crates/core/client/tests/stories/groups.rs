@@ -176,11 +176,11 @@ fn a_few_keys_give_the_choice_that_the_whole_prompt_would() {
     for length in [0, 1, 40, 64, 65, 300, 1100, 8000] {
         let lengths = [0, 1, length / 20, length / 3, length * 9 / 10, length - length.min(24), length];
         for held in lengths.iter().flat_map(|&a| lengths.iter().map(move |&b| [a, b, a / 2].map(|it| it.min(length)))) {
-            let call = stage.start(Call::Choose { keys: keys(length) });
+            let call = stage.start(Call::Choose(keys(length).into()));
             let heard = answer_probes(&mut stage, &held.map(Some));
             assert!(heard.iter().all(|it| it.len() <= 4 && it.iter().all(|&keys| keys <= MAX_PROBED_KEYS)));
             let offer = |(group, &held)| offer(group, held, 1 << 30, 1 << 20);
-            let exact = choose(&keys(length), &Vec::from_iter(held.iter().enumerate().map(offer)));
+            let exact = choose(&keys(length).into(), &Vec::from_iter(held.iter().enumerate().map(offer)));
             assert_eq!(chosen(&stage, call), Some(exact), "{length} keys, of which the groups hold {held:?}");
             moved += usize::from(exact.source != exact.target);
         }
@@ -191,14 +191,14 @@ fn a_few_keys_give_the_choice_that_the_whole_prompt_would() {
 #[test]
 fn with_one_group_no_master_is_asked() {
     let mut stage = Stage::new();
-    let call = stage.start(Call::Choose { keys: keys(10) });
+    let call = stage.start(Call::Choose(keys(10).into()));
     assert_eq!((stage.result(call), stage.sent.len()), (Some(&Ok(Outcome::Chosen(None))), 0));
 }
 
 #[test]
 fn a_conversations_next_turn_costs_each_group_one_probe() {
     let mut stage = with_groups(3);
-    let call = stage.start(Call::Choose { keys: keys(1100) });
+    let call = stage.start(Call::Choose(keys(1100).into()));
     let heard = answer_probes(&mut stage, &[Some(50), Some(1076), Some(50)]);
     assert_eq!(heard, [[52]; 3]);
     assert_eq!(chosen(&stage, call), Some(Chosen { source: 1, matched: 1076, target: 1, held: 1076 }));
@@ -208,7 +208,7 @@ fn a_conversations_next_turn_costs_each_group_one_probe() {
 fn a_frozen_group_is_awaited_once_and_is_back_when_it_answers_in_time() {
     let mut stage = with_groups(2);
     let choose = |stage: &mut Stage, held: &[Option<usize>]| {
-        let (call, began) = (stage.start(Call::Choose { keys: keys(100) }), stage.now);
+        let (call, began) = (stage.start(Call::Choose(keys(100).into())), stage.now);
         answer_probes(stage, held);
         while stage.result(call).is_none() {
             stage.wait_ms(1);
@@ -227,12 +227,12 @@ fn a_frozen_group_is_awaited_once_and_is_back_when_it_answers_in_time() {
     assert_eq!(waited, 3, "the master that had not been asked gets one short trial");
     assert!(stage.sent.len() < 20, "a late master is sent nothing more");
     answer_probes(&mut stage, &[Some(90), None]);
-    let call = stage.start(Call::Choose { keys: keys(100) });
+    let call = stage.start(Call::Choose(keys(100).into()));
     answer_probes(&mut stage, &[None, Some(10)]);
     stage.wait_ms(2);
     answer_probes(&mut stage, &[Some(90), Some(10)]);
     assert_eq!(chosen(&stage, call).unwrap().source, 0);
-    let call = stage.start(Call::Choose { keys: keys(100) });
+    let call = stage.start(Call::Choose(keys(100).into()));
     answer_probes(&mut stage, &[None, Some(10)]);
     stage.wait_ms(40);
     answer_probes(&mut stage, &[Some(90), Some(10)]);
@@ -242,7 +242,7 @@ fn a_frozen_group_is_awaited_once_and_is_back_when_it_answers_in_time() {
 #[test]
 fn one_frozen_master_does_not_leave_its_group_out() {
     let mut stage = with_groups(2);
-    let call = stage.start(Call::Choose { keys: keys(300) });
+    let call = stage.start(Call::Choose(keys(300).into()));
     answer_probes(&mut stage, &[None, Some(10)]);
     let frozen = stage.next();
     stage.wait_ms(20);
@@ -262,7 +262,7 @@ fn a_group_that_stays_slow_delays_one_choice_much() {
     let (mut owed, mut waits) = (Vec::<(Time, Sent)>::new(), Vec::new());
     let mut calls = Vec::new();
     for millisecond in 0..20_000 {
-        calls.extend((millisecond % 170 == 0).then(|| (stage.start(Call::Choose { keys: keys(60) }), millisecond)));
+        calls.extend((millisecond % 170 == 0).then(|| (stage.start(Call::Choose(keys(60).into())), millisecond)));
         answer_probes(&mut stage, &[None, Some(10)]);
         owed.extend(stage.sent.drain(..).map(|sent| (stage.now + Duration::from_millis(80), sent)));
         for (_, sent) in Vec::from_iter(owed.extract_if(.., |(due, _)| *due <= stage.now)) {
@@ -279,7 +279,7 @@ fn a_group_that_stays_slow_delays_one_choice_much() {
 #[test]
 fn a_pause_of_the_client_leaves_no_group_out() {
     let mut stage = with_groups(2);
-    let call = stage.start(Call::Choose { keys: keys(60) });
+    let call = stage.start(Call::Choose(keys(60).into()));
     stage.wait_ms(900);
     answer_probes(&mut stage, &[Some(10), Some(50)]);
     assert_eq!(chosen(&stage, call).unwrap().source, 1);
@@ -288,7 +288,7 @@ fn a_pause_of_the_client_leaves_no_group_out() {
 #[test]
 fn a_probe_goes_to_another_master_when_its_own_dies_and_a_dead_group_is_not_awaited() {
     let mut stage = with_groups(2);
-    let call = stage.start(Call::Choose { keys: keys(60) });
+    let call = stage.start(Call::Choose(keys(60).into()));
     answer_probes(&mut stage, &[Some(10), None]);
     stage.sent.clear();
     stage.disconnect(10);
@@ -296,7 +296,7 @@ fn a_probe_goes_to_another_master_when_its_own_dies_and_a_dead_group_is_not_awai
     assert_eq!(chosen(&stage, call).unwrap().source, 1);
 
     [11, 12].into_iter().for_each(|link| stage.disconnect(link));
-    let call = stage.start(Call::Choose { keys: keys(60) });
+    let call = stage.start(Call::Choose(keys(60).into()));
     answer_probes(&mut stage, &[Some(10), None]);
     assert_eq!(chosen(&stage, call), Some(Chosen { source: 0, matched: 10, target: 0, held: 10 }));
 }
@@ -305,7 +305,7 @@ fn a_probe_goes_to_another_master_when_its_own_dies_and_a_dead_group_is_not_awai
 fn a_new_client_awaits_a_group_that_is_a_handshake_behind() {
     let mut stage = Stage::new();
     stage.machine.set_groups(stage.now, [true; 2]);
-    let call = stage.start(Call::Choose { keys: keys(60) });
+    let call = stage.start(Call::Choose(keys(60).into()));
     answer_probes(&mut stage, &[Some(10), None]);
     stage.wait_ms(30);
     connect(&mut stage, 10);
@@ -320,7 +320,7 @@ fn a_group_that_turns_the_client_away_fails_removes_and_no_choice() {
     let refusal = CallError::Credential("another authority".into());
     stage.machine.turned_away(stage.now, 1, refusal.clone());
     assert_eq!(stage.machine.start(stage.now, Call::Remove { keys: keys(1) }, TIMEOUT), Err(refusal));
-    let call = stage.start(Call::Choose { keys: keys(60) });
+    let call = stage.start(Call::Choose(keys(60).into()));
     answer_probes(&mut stage, &[Some(10), None]);
     assert_eq!(chosen(&stage, call).unwrap().matched, 10);
 }
@@ -331,7 +331,7 @@ fn new_prompts_go_to_the_lent_disks_group_and_for_a_while_not_where_a_save_has_f
     let targets = |stage: &mut Stage| {
         stage.sent.clear();
         BTreeSet::from_iter((1000..1040).map(|key| {
-            let call = stage.start(Call::Choose { keys: vec![key.into()] });
+            let call = stage.start(Call::Choose(vec![key.into()].into()));
             answer_probes(stage, &[Some(0); 2]);
             chosen(stage, call).unwrap().target
         }))
@@ -350,7 +350,7 @@ fn new_prompts_go_to_the_lent_disks_group_and_for_a_while_not_where_a_save_has_f
 fn shares(new_blocks: usize, offers: &[Offer]) -> Vec<f64> {
     let (held, mut shares) = (offers.iter().map(|it| it.held).max().unwrap(), vec![0.0; offers.len()]);
     for prompt in 0..10_000 {
-        shares[choose(&vec![KeyDigest::from(prompt); held + new_blocks], offers).target] += 1e-4;
+        shares[choose(&vec![KeyDigest::from(prompt); held + new_blocks].into(), offers).target] += 1e-4;
     }
     shares
 }
