@@ -7,7 +7,7 @@ use kvkeep_protocol::{Extent, KeyDigest, TenantId, prefetch_whole};
 use kvkeep_space::Occupied;
 use smallvec::SmallVec;
 
-use crate::{Catalog, Command, Name, NamespaceNumber, ObjectCommand, Slot, TenantNumber, index};
+use crate::{Catalog, Command, Name, NamespaceNumber, ObjectCommand, PinCommand, Slot, TenantNumber, index};
 
 /// Room to prefetch in, kept from one batch to the next.
 #[derive(Default)]
@@ -18,6 +18,7 @@ pub struct Prefetch {
     pub arriving: Vec<(NamespaceNumber, Extent)>,
     saved: Vec<u64>,
     removed: Vec<u64>,
+    kept: Vec<u64>,
     parents: Vec<u64>,
     slots: Vec<Slot>,
 }
@@ -37,6 +38,13 @@ impl Held {
 
     pub fn all(&self) -> &[Slot] {
         &self.slots
+    }
+}
+
+fn name_of_keep(command: &Command) -> Option<Name> {
+    match *command {
+        Command::Pin(PinCommand::Keep { name, .. } | PinCommand::EndKeep(name)) => Some(name),
+        _ => None,
     }
 }
 
@@ -180,10 +188,11 @@ impl Catalog {
 
     /// For commands that are about to be applied.
     pub fn prefetch_for(&self, commands: &[Command], room: &mut Prefetch) {
-        let Prefetch { leaving, arriving, saved, removed, parents, slots } = room;
+        let Prefetch { leaving, arriving, saved, removed, kept, parents, slots } = room;
         arriving.clear();
         saved.clear();
         removed.clear();
+        kept.clear();
         parents.clear();
         let mut tenant_number = self.tenant_numbers();
         let mut prefetch_unwitnessed = self.doubts.unwitnessed.prefetcher();
@@ -201,9 +210,18 @@ impl Catalog {
                     let Some(home) = self.namespace_number(place.namespace) else { continue };
                     place.extents.iter().for_each(|&extent| arriving.push((home, extent)));
                 }
+            } else if let Some(name) = name_of_keep(command) {
+                kept.extend(tenant_number(name.tenant).map(|it| self.hash(it, name.key)));
             } else {
                 command.names(|name| add(removed, name));
             }
+        }
+        if !kept.is_empty() {
+            self.index.prefetch(kept);
+            self.pins().prefetch(commands.iter().filter_map(name_of_keep));
+            slots.clear();
+            kept.iter().for_each(|&hash| self.index.candidates(hash).for_each(|slot| slots.push(slot)));
+            self.prefetch_records(slots.iter().copied());
         }
         self.index.prefetch(removed);
         self.runs.prefetch(removed);

@@ -114,7 +114,7 @@ impl Primary {
             admission: Admission::default(),
             reservations: Reservations::new(hash_seed),
             evictions,
-            pins: Pins::default(),
+            pins: Pins::new(hash_seed),
             copies: Copies::new(now),
             relief: Relief::default(),
             sweeps: Sweeps::new(catalog),

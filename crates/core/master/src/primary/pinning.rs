@@ -33,7 +33,7 @@ use rustc_hash::FxHashSet;
 
 pub(crate) use self::keeping::{copy_awaits_keeps, keep_limits};
 use self::{
-    bounds::{Bound, Bounds, Charges, Room},
+    bounds::{Account, Bound, Bounds, Charges, Room},
     expected::ExpectedKeeps,
     keeping::Keeps,
     upgrade::Upgrade,
@@ -65,7 +65,7 @@ pub(super) struct Pins {
     /// The room on the nodes of each kept object that is moving there.
     moving: BTreeMap<Name, Charges>,
     /// What all of those will hold.
-    promised: Charges,
+    promised: Account,
     unproposed: Vec<(Name, Command)>,
     in_log: Barriers<Vec<Name>>,
     /// The pins whose ends are in the log, in order of name.
@@ -160,6 +160,10 @@ fn in_order(
 }
 
 impl Pins {
+    pub fn new(hash_seed: u64) -> Self {
+        Self { keeps: Keeps::new(hash_seed), expected: ExpectedKeeps::new(hash_seed), ..Self::default() }
+    }
+
     /// It looks at every disk, and most requests never need it.
     fn bounds<'a>(&self, cx: &Context<'a>) -> LazyCell<Bounds<'a>, impl FnOnce() -> Bounds<'a> + use<'a>> {
         let (catalog, max_records, departed) = (cx.catalog, cx.config.max_records, self.departed.clone());
@@ -331,14 +335,10 @@ impl Pins {
         }
         let is_promised = |bound| {
             put.is_some_and(|put| put.save.terms.pinned)
-                || promised
-                    .0
-                    .get(bound)
-                    .zip(charges.0.get(bound))
-                    .is_some_and(|(&it, room)| room.less(it) == Room::NONE)
+                || promised.get(bound).zip(charges.get(bound)).is_some_and(|(it, room)| room.less(it) == Room::NONE)
         };
-        let fits = charges.0.iter().all(|(bound, &room)| is_promised(bound) || self.has_room(bounds, *bound, room));
-        if (is_cut && !is_promised(&Bound::Records) || !fits) && !probe::broken(Guard::PinsFit) {
+        let fits = charges.0.iter().all(|&(bound, room)| is_promised(bound) || self.has_room(bounds, bound, room));
+        if (is_cut && !is_promised(Bound::Records) || !fits) && !probe::broken(Guard::PinsFit) {
             if !is_cut {
                 probe::reached("master: a pin did not fit its bound");
             }
@@ -499,6 +499,7 @@ impl Pins {
 
     /// For a primary that steps down, since its pins may never commit.
     pub fn resign(&self, cx: &mut Context) {
-        self.promises.keys().chain(self.keeps.names()).for_each(|&name| cx.ranking.follow_pin(cx.catalog, name));
+        let names = BTreeSet::from_iter(self.promises.keys().chain(self.keeps.names()));
+        names.into_iter().for_each(|&name| cx.ranking.follow_pin(cx.catalog, name));
     }
 }

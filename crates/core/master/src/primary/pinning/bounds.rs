@@ -2,7 +2,7 @@
 
 use std::{
     cell::OnceCell,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, hash_map::Entry},
     iter,
 };
 
@@ -16,7 +16,7 @@ use crate::primary::quotas::Quotas;
 const PART: u64 = 4;
 
 /// In the order that they are enforced, so that no tenant loses a pin to another's excess.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Bound {
     /// A quarter of its quota, and three quarters of the records and slots that the quota stands for. More nodes lower that
     /// part, so only the bytes end pins.
@@ -90,9 +90,34 @@ fn held_on(catalog: &Catalog, disk: NamespaceNumber) -> Room {
     Room::held(catalog.namespace(disk).usage.pinned).less(Room::held(catalog.pinned_extra_on(disk)))
 }
 
-/// What pinning one object counts against each bound.
+/// What pinning one object, or those of one request, counts against each bound. Each bound comes once, in no order.
 #[derive(Default)]
-pub(super) struct Charges(pub BTreeMap<Bound, Room>);
+pub(super) struct Charges(pub Vec<(Bound, Room)>);
+
+/// The sum of many [`Charges`].
+#[derive(Default)]
+pub(super) struct Account(FxHashMap<Bound, Room>);
+
+impl Account {
+    pub fn add(&mut self, more: &Charges) {
+        for &(bound, room) in &more.0 {
+            let sum = self.0.entry(bound).or_default();
+            *sum = sum.plus(room);
+        }
+    }
+
+    pub fn take(&mut self, less: &Charges) {
+        for &(bound, room) in &less.0 {
+            if let Entry::Occupied(mut sum) = self.0.entry(bound) {
+                _ = if sum.get().less(room) == Room::NONE { sum.remove() } else { sum.insert(sum.get().less(room)) };
+            }
+        }
+    }
+
+    pub fn under(&self, bound: Bound) -> Room {
+        self.0.get(&bound).copied().unwrap_or_default()
+    }
+}
 
 impl Charges {
     /// `homes` has the disk of each copy, or `None` for one that is yet to be placed on a node.
@@ -102,40 +127,44 @@ impl Charges {
         (bytes, blocks): (u64, u64),
         homes: impl Iterator<Item = Option<NamespaceNumber>>,
     ) -> Self {
-        let mut charges = Self::default();
+        let (mut charges, room) = (Self(Vec::with_capacity(8)), Room { bytes, records: 1 });
+        let (mut copies, mut on_nodes, mut in_service) = (0, 0, 0);
         for home in homes {
-            let on_disk: &[_] = match home.map(|number| (number, &catalog.namespace(number).mounted)) {
-                Some((number, disk)) if disk.owner.is_some() => &[Bound::LentDisk(number)],
-                Some((_, disk)) if disk.is_dormant() || disk.draining => &[Bound::TenantOnNodes(tenant), Bound::Nodes],
-                _ => &Bound::on_nodes(tenant),
-            };
-            for &bound in on_disk.iter().chain(&[Bound::Tenant(tenant), Bound::TenantRecords(tenant), Bound::Records]) {
-                let sum = charges.0.entry(bound).or_default();
-                *sum = sum.plus(Room { bytes, records: 1 });
+            copies += 1;
+            match home.map(|number| (number, &catalog.namespace(number).mounted)) {
+                Some((number, disk)) if disk.owner.is_some() => charges.charge(Bound::LentDisk(number), room),
+                Some((_, disk)) if disk.is_dormant() || disk.draining => on_nodes += 1,
+                _ => (on_nodes, in_service) = (on_nodes + 1, in_service + 1),
             }
         }
-        for bound in [Bound::TenantRecords(tenant), Bound::Records] {
-            charges.0.entry(bound).and_modify(|sum| sum.records += table_records(blocks));
+        let tables = table_records(blocks);
+        let shared = [
+            (Bound::Tenant(tenant), copies, 0),
+            (Bound::TenantRecords(tenant), copies, tables),
+            (Bound::TenantOnNodes(tenant), on_nodes, 0),
+            (Bound::Nodes, on_nodes, 0),
+            (Bound::NodesInService, in_service, 0),
+            (Bound::Records, copies, tables),
+        ];
+        for (bound, copies, records) in shared.into_iter().filter(|&(_, copies, _)| copies > 0) {
+            charges.0.push((bound, room.times(copies).plus(Room { bytes: 0, records })));
         }
         charges
     }
 
+    fn charge(&mut self, bound: Bound, room: Room) {
+        match self.0.iter_mut().find(|it| it.0 == bound) {
+            Some((_, sum)) => *sum = sum.plus(room),
+            None => self.0.push((bound, room)),
+        }
+    }
+
     pub fn add(&mut self, more: &Self) {
-        for (&bound, &room) in &more.0 {
-            let sum = self.0.entry(bound).or_default();
-            *sum = sum.plus(room);
-        }
+        more.0.iter().for_each(|&(bound, room)| self.charge(bound, room));
     }
 
-    pub fn take(&mut self, less: &Self) {
-        for (bound, &room) in &less.0 {
-            let left = self.0.remove(bound).unwrap_or_default().less(room);
-            self.0.extend((left != Room::NONE).then_some((*bound, left)));
-        }
-    }
-
-    pub fn under(&self, bound: Bound) -> Room {
-        self.0.get(&bound).copied().unwrap_or_default()
+    pub fn get(&self, bound: Bound) -> Option<Room> {
+        self.0.iter().find(|it| it.0 == bound).map(|it| it.1)
     }
 
     /// For an object that is to be kept, with so many bytes more on each of these disks.
@@ -146,7 +175,7 @@ impl Charges {
 
     /// For a save whose worker lends this disk.
     pub fn with_own_disk(mut self, own: Option<NamespaceNumber>) -> Self {
-        self.0.extend(own.and_then(|own| Some((Bound::OwnDisk(own), *self.0.get(&Bound::LentDisk(own))?))));
+        self.0.extend(own.and_then(|own| Some((Bound::OwnDisk(own), self.get(Bound::LentDisk(own))?))));
         self
     }
 

@@ -142,7 +142,7 @@ impl Search {
                 all.into_iter().map(|(tenant, _)| tenant).collect()
             }
         };
-        let frees = |name| Charges::of_stored(catalog, catalog.copies(name)).0.remove(&bound);
+        let frees = |name| Charges::of_stored(catalog, catalog.copies(name)).get(bound);
         for tenant in tenants {
             // It answers for what it has moved, and no other tenant does, even if all of that is kept.
             let moved = self.moved.get_mut(&tenant).filter(|_| bound == Bound::Nodes);

@@ -2,12 +2,12 @@
 //!
 //! They hold no room among the pins. They only steer later ones, so that saves do not fill a disk, or the nodes, past what those may keep.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use kvkeep_catalog::Catalog;
-use kvkeep_protocol::{ObjectId, TenantId, Time};
+use kvkeep_protocol::{KeyedHash, KeyedMap, ObjectId, TenantId, Time};
 
-use super::{Bound, Charges, Room, terms::charges_of};
+use super::{Account, Bound, Charges, Room, terms::charges_of};
 use crate::primary::room::reservations::Reservation;
 
 /// As many as there may be reservations.
@@ -15,15 +15,23 @@ const MAX_OBJECTS: usize = 1 << 18;
 
 type Object = (TenantId, ObjectId);
 
+/// The objects whose calls have ended are looked for at most this often.
+const REVIEW_PERIOD: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub(super) struct ExpectedKeeps {
     /// Each with its call's deadline.
-    objects: BTreeMap<Object, (Time, Charges)>,
-    deadlines: BTreeSet<(Time, Object)>,
-    sum: Charges,
+    objects: KeyedMap<Object, (Time, Charges)>,
+    /// No deadline is much earlier.
+    next_review: Option<Time>,
+    sum: Account,
 }
 
 impl ExpectedKeeps {
+    pub fn new(hash_seed: u64) -> Self {
+        Self { objects: KeyedHash::map(hash_seed), ..Self::default() }
+    }
+
     pub fn under(&self, bound: Bound) -> Room {
         self.sum.under(bound)
     }
@@ -35,20 +43,19 @@ impl ExpectedKeeps {
             let mut charges = charges_of(catalog, put);
             charges.add_node_disks(catalog, put.footprint(), put.homes(catalog));
             self.sum.add(&charges);
-            self.deadlines.insert((put.call_deadline, object));
+            self.next_review = self.next_review.into_iter().chain([put.call_deadline]).min();
             self.objects.insert(object, (put.call_deadline, charges));
         }
     }
 
     pub fn remove(&mut self, object: Object) {
-        let Some((deadline, charges)) = self.objects.remove(&object) else { return };
-        self.deadlines.remove(&(deadline, object));
-        self.sum.take(&charges);
+        self.objects.remove(&object).inspect(|(_, charges)| self.sum.take(charges));
     }
 
     pub fn review(&mut self, now: Time) {
-        while let Some(&(_, object)) = self.deadlines.first().filter(|&&(deadline, _)| deadline <= now) {
-            self.remove(object);
+        if self.next_review.is_some_and(|due| due <= now) {
+            self.objects.extract_if(|_, (deadline, _)| *deadline <= now).for_each(|(_, it)| self.sum.take(&it.1));
+            self.next_review = self.objects.values().map(|&(deadline, _)| deadline.max(now + REVIEW_PERIOD)).min();
         }
     }
 }

@@ -16,7 +16,7 @@ use std::{
 use kvkeep_catalog::{Catalog, Command, Name, PinCommand, Record, Slot, Stretch};
 use kvkeep_namespace::{Directory, Namespaces};
 use kvkeep_protocol::{
-    NamespaceId, ObjectId, TenantId,
+    KeyedHash, KeyedMap, NamespaceId, ObjectId, TenantId,
     limits::{MAX_KEEP, MAX_KEEP_LEAD},
     objects::{Found, Keep, Kept, NotKept, Reply},
     probe::{self, Guard},
@@ -33,6 +33,8 @@ use crate::{
 
 /// The keys of requests that wait for the log: 16 MiB.
 const MAX_WAITING_KEYS: usize = 1 << 20;
+/// A longer request is mostly of runs, whose pins are not under their blocks' keys.
+const PINS_READ_AHEAD: usize = 64;
 /// For a second that is logged ahead of a keep. If there are more, its client is told to ask again.
 const MARGIN_S: u32 = 1;
 /// A primary's clock may run fast by one part in this many.
@@ -46,7 +48,7 @@ const SECOND: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Keeps {
     /// Granted and not yet applied, each with its latest end.
-    granted: BTreeMap<Name, (ObjectId, u32)>,
+    granted: KeyedMap<Name, (ObjectId, u32)>,
     unproposed: Vec<Keeping>,
     in_log: Barriers<Vec<Keeping>>,
     waiting_keys: usize,
@@ -68,6 +70,10 @@ struct Keeping {
 }
 
 impl Keeps {
+    pub fn new(hash_seed: u64) -> Self {
+        Self { granted: KeyedHash::map(hash_seed), ..Self::default() }
+    }
+
     pub fn is_in_log(&self, name: Name) -> bool {
         self.granted.contains_key(&name)
     }
@@ -132,6 +138,7 @@ fn survey(
         Err(Found::Miss) => Kept::No(NotKept::Missing),
         Err(_) => Kept::No(NotKept::Offline),
     };
+    catalog.pins().prefetch(request.keys.iter().take(PINS_READ_AHEAD).map(|&key| Name { tenant, key }));
     let mut answers = Vec::new();
     let mut add = |answer, keys: usize| {
         match answers.last_mut() {
@@ -177,8 +184,8 @@ impl Pins {
             let mut needed = Charges::of_stored(catalog, copies.iter().copied());
             if in_log.is_some() || self.is_pinned(catalog, name) {
                 // Any worker that lends a disk can lower this one.
-                needed.0.remove(&Bound::TenantOnNodes(tenant));
-                needed.0.values_mut().for_each(|room| *room = Room::NONE);
+                needed.0.retain(|&(bound, _)| bound != Bound::TenantOnNodes(tenant));
+                needed.0.iter_mut().for_each(|(_, room)| *room = Room::NONE);
             }
             if in_log.is_none() && !is_kept(catalog, name) {
                 let asked = catalog.asked_first(copies.iter().copied()).into_iter().take(record.copies_asked());
@@ -208,9 +215,9 @@ impl Pins {
 
     fn bound_passed(&self, bounds: &Bounds, charges: &Charges) -> Option<Bound> {
         // What lies on a draining disk must come to fit on the others.
-        let for_drains = charges.0.contains_key(&Bound::Nodes).then_some((&Bound::NodesInService, &Room::NONE));
-        let mut all = charges.0.iter().chain(for_drains);
-        all.find(|&(&bound, &room)| !self.has_room(bounds, bound, room)).map(|(&bound, _)| bound)
+        let for_drains = charges.get(Bound::Nodes).map(|_| (Bound::NodesInService, Room::NONE));
+        let is_passed = |&(bound, room): &(Bound, Room)| !self.has_room(bounds, bound, room);
+        charges.0.iter().copied().filter(is_passed).map(|it| it.0).min().or(for_drains.filter(is_passed).map(|it| it.0))
     }
 
     fn lack_of_room(&self, bounds: &Bounds, charges: &Charges) -> Option<NotKept> {

@@ -137,7 +137,7 @@ impl Pins {
 
     /// Whether a bound has room for so much more, or `freed` makes up for it.
     fn fits(&self, prospects: &Prospects, bound: Bound, room: Room, freed: &Charges) -> bool {
-        freed.0.get(&bound).is_some_and(|&freed| room.less(freed) == Room::NONE)
+        freed.get(bound).is_some_and(|freed| room.less(freed) == Room::NONE)
             || self.has_room(&prospects.bounds, bound, room)
     }
 

@@ -94,13 +94,13 @@ impl Pins {
     }
 
     fn pin_possible_heads(&mut self, cx: &mut Context, unlinked: &Unlinked) {
-        let (catalog, bounds, mut taken) = (cx.catalog, self.bounds(cx), Charges::default());
+        let (catalog, bounds, mut taken) = (cx.catalog, self.bounds(cx), super::Account::default());
         for slot in possible_heads(cx, unlinked) {
             let (name, record) = (catalog.name_of(slot), catalog.record(slot));
             let charges = Charges::of_stored(catalog, catalog.copies(name));
             // Counted twice, they leave as much room again for the pins and keeps that are asked for.
             let fits =
-                charges.0.iter().all(|(&it, &room)| self.has_room(&bounds, it, room.times(2).plus(taken.under(it))));
+                charges.0.iter().all(|&(it, room)| self.has_room(&bounds, it, room.times(2).plus(taken.under(it))));
             if fits && !self.promises.contains_key(&name) {
                 taken.add(&charges);
                 let promise = Promise { follows: None, charges, awaited_until: None };
