@@ -37,8 +37,8 @@ pub struct Recorder {
     added: Paged<Added>,
     /// Each with how many had been added before it left.
     removed: Paged<(NamespaceId, ExtentGeneration, usize)>,
-    /// The keys whose pins have changed.
-    pins: BTreeSet<Name>,
+    /// The keys whose pins have changed, as often as they did. The thread that writes them sorts them.
+    pins: Paged<Name>,
     /// Whether each has lost a copy now, of those for which that may have changed.
     lost_copy: BTreeMap<NamespaceId, BTreeMap<ExtentGeneration, bool>>,
     runs: RunChanges,
@@ -66,7 +66,7 @@ impl Recorder {
             ids: ids.collect(),
             added: Paged::default(),
             removed: Paged::default(),
-            pins: BTreeSet::new(),
+            pins: Paged::default(),
             lost_copy: BTreeMap::new(),
             runs: RunChanges::default(),
         }
@@ -103,7 +103,7 @@ impl Recorder {
                     }
                 }
             }
-            Change::Pin(name) => _ = self.pins.insert(name),
+            Change::Pin(name) => self.pins.push(name),
             Change::Mounted(number) => {
                 self.ids.resize(catalog.namespaces.len(), NamespaceId::default());
                 self.ids[number.0 as usize] = catalog.namespace(number).mounted.id;
@@ -133,7 +133,8 @@ impl Increment {
         }
 
         self.rest.write_preamble(out)?;
-        Vec::from_iter(self.changes.pins.iter().map(|&name| (name, StoredPin(self.rest.pins.get(name).copied()))))
+        let pinned = BTreeSet::from_iter(self.changes.pins.iter());
+        Vec::from_iter(pinned.into_iter().map(|&name| (name, StoredPin(self.rest.pins.get(name).copied()))))
             .serialize(out)?;
         let mounts = Vec::from_iter(self.rest.namespaces.iter().map(|frozen| &frozen.mounted));
         (mounts, ticks, disks.len() as u32).serialize(out)?;

@@ -18,7 +18,7 @@ mod upgrade;
 use std::{
     cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -33,7 +33,7 @@ use rustc_hash::FxHashSet;
 
 pub(crate) use self::keeping::{copy_awaits_keeps, keep_limits};
 use self::{
-    bounds::{Account, Bound, Bounds, Charges, Room},
+    bounds::{Account, Bound, Bounds, Charges, Disks, Room},
     expected::ExpectedKeeps,
     keeping::Keeps,
     upgrade::Upgrade,
@@ -78,9 +78,16 @@ pub(super) struct Pins {
     upgrade: Upgrade,
     keeps: Keeps,
     expected: ExpectedKeeps,
-    /// The disks that had departed in this second, if any node's disk was dormant.
-    departed: Arc<BTreeSet<NamespaceId>>,
+    census: Arc<Census>,
     departed_unix_s: u32,
+}
+
+#[derive(Default)]
+struct Census {
+    /// The disks that had departed in this second, if any node's disk was dormant.
+    departed: BTreeSet<NamespaceId>,
+    /// As of so many applied commands.
+    disks: Mutex<Option<(u64, Disks)>>,
 }
 
 struct Promise {
@@ -164,10 +171,15 @@ impl Pins {
         Self { keeps: Keeps::new(hash_seed), expected: ExpectedKeeps::new(hash_seed), ..Self::default() }
     }
 
-    /// It looks at every disk, and most requests never need it.
+    /// Most requests never need them. The first that does looks at every disk, for all until the log next changes anything.
     fn bounds<'a>(&self, cx: &Context<'a>) -> LazyCell<Bounds<'a>, impl FnOnce() -> Bounds<'a> + use<'a>> {
-        let (catalog, max_records, departed) = (cx.catalog, cx.config.max_records, self.departed.clone());
-        LazyCell::new(move || Bounds::of(catalog, max_records, &departed))
+        let (catalog, max_records, census) = (cx.catalog, cx.config.max_records, self.census.clone());
+        LazyCell::new(move || {
+            let mut known = census.disks.lock().expect("only one thread has it");
+            known.take_if(|(applied, _)| *applied != catalog.commands_applied());
+            let count = || (catalog.commands_applied(), Disks::of(catalog, &census.departed));
+            Bounds::over(known.get_or_insert_with(count).1, catalog, max_records)
+        })
     }
 
     pub fn removed(&mut self, catalog: &Catalog, removal: &Removal) {
@@ -466,7 +478,8 @@ impl Pins {
     pub fn take_census(&mut self, cx: &Context) {
         if std::mem::replace(&mut self.departed_unix_s, cx.unix_s) != cx.unix_s {
             let has_any = cx.catalog.namespaces().any(|(_, it)| it.mounted.is_dormant() && it.mounted.owner.is_none());
-            self.departed = Arc::new(if has_any { departed(cx.catalog, cx.unix_s) } else { BTreeSet::new() });
+            let departed = if has_any { departed(cx.catalog, cx.unix_s) } else { BTreeSet::new() };
+            self.census = Arc::new(Census { departed, ..Census::default() });
         }
     }
 
@@ -475,7 +488,7 @@ impl Pins {
         self.may_end_more |= is_census || self.search.is_busy(cx.now);
         if self.may_end_more && self.ending.len() == 0 && cx.catalog.old_pins().next().is_none() {
             let being_renewed = |name| self.promises.contains_key(&name) || self.keeps.is_in_log(name);
-            let mut names = ending::due(cx, &self.departed, &mut self.search, being_renewed);
+            let mut names = ending::due(cx, &self.census.departed, &mut self.search, being_renewed);
             names.iter().for_each(|&name| cx.out.propose(&Command::Pin(PinCommand::Unpin(name))));
             for name in ending::kept_long_enough(cx, being_renewed) {
                 cx.out.propose(&Command::Pin(PinCommand::EndKeep(name)));

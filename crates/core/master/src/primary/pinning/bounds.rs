@@ -190,7 +190,7 @@ impl Charges {
 }
 
 /// The tenants whose quotas fit only with their lent disks. Each has what is pinned on those, and the rest of its quota.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Lenders(FxHashMap<TenantId, (Room, u64)>);
 
 impl Lenders {
@@ -215,13 +215,20 @@ impl Lenders {
 }
 
 /// The bounds as of one position in the log.
+#[derive(Clone)]
 pub(super) struct Bounds<'a> {
     catalog: &'a Catalog,
     max_records: u64,
-    lent_bytes: u64,
+    disks: Disks,
     /// These look at every tenant, and most requests never need them.
     all_quotas: OnceCell<u64>,
     lenders: OnceCell<Lenders>,
+}
+
+/// The disks' sizes, and what pins hold on them.
+#[derive(Clone, Copy)]
+pub(super) struct Disks {
+    lent_bytes: u64,
     nodes: Room,
     /// Those of them that have departed, and the pinned copies there that have no stand-in.
     departed: Room,
@@ -233,9 +240,9 @@ pub(super) struct Bounds<'a> {
     held_on_nodes: Room,
 }
 
-impl<'a> Bounds<'a> {
+impl Disks {
     /// It looks at every disk.
-    pub fn of(catalog: &'a Catalog, max_records: u64, departed_disks: &BTreeSet<NamespaceId>) -> Self {
+    pub fn of(catalog: &Catalog, departed_disks: &BTreeSet<NamespaceId>) -> Self {
         let [mut nodes, mut departed, mut awaited, mut in_service] = [Room::NONE; 4];
         let [mut held_on_lent, mut held_on_departed, mut held_in_service, mut held_away, mut extra] = [Room::NONE; 5];
         let mut lent_bytes = 0;
@@ -265,24 +272,21 @@ impl<'a> Bounds<'a> {
         let held_on_departed = held_on_departed.less(extra);
         // A copy that is missing will be made again on a node.
         let held_on_nodes = Room::held(catalog.pinned()).less(held_on_lent);
-        Self {
-            catalog,
-            max_records,
-            lent_bytes,
-            all_quotas: OnceCell::new(),
-            lenders: OnceCell::new(),
-            nodes,
-            departed,
-            held_on_departed,
-            awaited,
-            in_service,
-            held_in_service,
-            held_on_nodes,
-        }
+        Self { lent_bytes, nodes, departed, held_on_departed, awaited, in_service, held_in_service, held_on_nodes }
+    }
+}
+
+impl<'a> Bounds<'a> {
+    pub fn of(catalog: &'a Catalog, max_records: u64, departed_disks: &BTreeSet<NamespaceId>) -> Self {
+        Self::over(Disks::of(catalog, departed_disks), catalog, max_records)
+    }
+
+    pub fn over(disks: Disks, catalog: &'a Catalog, max_records: u64) -> Self {
+        Self { catalog, max_records, disks, all_quotas: OnceCell::new(), lenders: OnceCell::new() }
     }
 
     pub fn has_nodes(&self) -> bool {
-        self.in_service != Room::NONE
+        self.disks.in_service != Room::NONE
     }
 
     fn quota(&self, id: TenantId) -> Option<u64> {
@@ -296,9 +300,9 @@ impl<'a> Bounds<'a> {
     }
 
     fn as_lender(&self, id: TenantId) -> Option<(Room, u64)> {
-        let may_lend = self.lent_bytes > 0 || self.catalog.has_forgotten_disks_of(id);
-        self.quota(id).filter(|_| may_lend && self.has_nodes() && self.all_quotas() > self.nodes.bytes)?;
-        self.lenders.get_or_init(|| Lenders::of(self.catalog, self.nodes.bytes)).0.get(&id).copied()
+        let may_lend = self.disks.lent_bytes > 0 || self.catalog.has_forgotten_disks_of(id);
+        self.quota(id).filter(|_| may_lend && self.has_nodes() && self.all_quotas() > self.disks.nodes.bytes)?;
+        self.lenders.get_or_init(|| Lenders::of(self.catalog, self.disks.nodes.bytes)).0.get(&id).copied()
     }
 
     /// Of so many records, if a quota of `whole` stands for them all.
@@ -314,22 +318,22 @@ impl<'a> Bounds<'a> {
             }
             Bound::Tenant(id) => Room::held(self.catalog.pins().held_by(id)),
             Bound::OwnDisk(number) | Bound::LentDisk(number) | Bound::NodeDisk(number) => held_on(self.catalog, number),
-            Bound::Nodes => self.held_on_nodes,
-            Bound::NodesInService => self.held_in_service,
+            Bound::Nodes => self.disks.held_on_nodes,
+            Bound::NodesInService => self.disks.held_in_service,
             Bound::TenantRecords(id) => Room::with_tables(self.catalog.pins().held_by(id)),
             Bound::Records => Room::with_tables(self.catalog.pinned()),
         }
     }
 
     fn most(&self, bound: Bound) -> Room {
-        let left = self.nodes.less(self.departed);
+        let left = self.disks.nodes.less(self.disks.departed);
         let (bytes, records) = match bound {
             Bound::Tenant(id) => (
                 self.quota(id).map_or(u64::MAX, |quota| quota / PART),
                 self.share(id, self.max_records.min(left.records), || left.bytes),
             ),
             Bound::TenantRecords(id) => {
-                let whole = || match self.lent_bytes {
+                let whole = || match self.disks.lent_bytes {
                     0 => left.bytes,
                     lent => self.all_quotas().clamp(left.bytes, left.bytes + lent),
                 };
@@ -344,10 +348,10 @@ impl<'a> Bounds<'a> {
                 (most_of(size.bytes), size.records)
             }
             // With no node, a missing copy is made again on a lent disk.
-            Bound::Nodes if self.nodes == Room::NONE => (u64::MAX, u64::MAX),
+            Bound::Nodes if self.disks.nodes == Room::NONE => (u64::MAX, u64::MAX),
             Bound::NodesInService if !self.has_nodes() => (u64::MAX, u64::MAX),
-            Bound::Nodes => (self.nodes.bytes / PART, u64::MAX),
-            Bound::NodesInService => (most_of(self.in_service.bytes), self.in_service.records),
+            Bound::Nodes => (self.disks.nodes.bytes / PART, u64::MAX),
+            Bound::NodesInService => (most_of(self.disks.in_service.bytes), self.disks.in_service.records),
             Bound::Records => (u64::MAX, self.max_records),
         };
         Room { bytes, records: most_of(records) }
@@ -358,21 +362,21 @@ impl<'a> Bounds<'a> {
         held.less(self.most(bound)) == Room::NONE
             && (bound != Bound::Nodes
                 || !self.has_nodes()
-                || held.less(self.held_on_departed).bytes <= self.most_on_nodes_left())
+                || held.less(self.disks.held_on_departed).bytes <= self.most_on_nodes_left())
     }
 
     fn most_on_nodes_left(&self) -> u64 {
-        self.nodes.less(self.departed).bytes / PART
+        self.disks.nodes.less(self.disks.departed).bytes / PART
     }
 
     /// Whether pins have more than their part of the nodes in service, and the rest of those could hold so many bytes.
     pub fn are_owed(&self, bytes: u64) -> bool {
-        !self.has_room(Bound::NodesInService, Room::NONE) && bytes <= self.in_service.bytes / PART
+        !self.has_room(Bound::NodesInService, Room::NONE) && bytes <= self.disks.in_service.bytes / PART
     }
 
     /// As if the dormant disks that may return had done so.
     pub fn awaiting_disks(self) -> Self {
-        Self { in_service: self.in_service.plus(self.awaited), ..self }
+        Self { disks: Disks { in_service: self.disks.in_service.plus(self.disks.awaited), ..self.disks }, ..self }
     }
 
     /// The most bytes that each tenant's pins could hold, if no other had any.

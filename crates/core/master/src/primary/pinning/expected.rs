@@ -32,6 +32,7 @@ impl ExpectedKeeps {
         Self { objects: KeyedHash::map(hash_seed), ..Self::default() }
     }
 
+    /// Only the bounds on the nodes and their disks are counted.
     pub fn under(&self, bound: Bound) -> Room {
         self.sum.under(bound)
     }
@@ -41,6 +42,7 @@ impl ExpectedKeeps {
         self.remove(object);
         if self.objects.len() < MAX_OBJECTS {
             let mut charges = charges_of(catalog, put);
+            charges.0.retain(|(bound, _)| Bound::on_nodes(object.0).contains(bound));
             charges.add_node_disks(catalog, put.footprint(), put.homes(catalog));
             self.sum.add(&charges);
             self.next_review = self.next_review.into_iter().chain([put.call_deadline]).min();

@@ -192,19 +192,19 @@ impl Pins {
                 let bytes = if record.is_pinned() { 0 } else { record.footprint() };
                 needed.add_node_disks(catalog, bytes, asked.map(|slot| catalog.namespace_of(slot)));
             }
-            if let Some(why) = self.lack_of_room(&bounds, &needed) {
+            if let Some(why) = self.lack_of_room(&bounds, &needed, &charges) {
                 refused.insert(name, why);
                 return Kept::No(why);
             }
             if !probe::broken(Guard::PolicyHearsPinsFirst) {
                 cx.ranking.set_pin(catalog, name, true);
             }
-            self.charge(&needed);
             charges.add(&needed);
             self.keeps.granted.insert(name, (record.object, until_s));
             granted.push((name, record.object));
             Kept::Yes
         });
+        self.charge(&charges);
         if request.prefix && !refused.is_empty() {
             let rest = request.keys.iter().filter_map(|&key| catalog.holder(Name { tenant, key }));
             rest.for_each(|record| self.expected.remove((tenant, record.object)));
@@ -213,15 +213,18 @@ impl Pins {
         self.keeps.unproposed.push(Keeping { caller, tenant, request, until_s, granted, charges, refused });
     }
 
-    fn bound_passed(&self, bounds: &Bounds, charges: &Charges) -> Option<Bound> {
+    /// `beside` has been granted, and is not yet among what is promised.
+    fn bound_passed(&self, bounds: &Bounds, charges: &Charges, beside: &Charges) -> Option<Bound> {
         // What lies on a draining disk must come to fit on the others.
         let for_drains = charges.get(Bound::Nodes).map(|_| (Bound::NodesInService, Room::NONE));
-        let is_passed = |&(bound, room): &(Bound, Room)| !self.has_room(bounds, bound, room);
+        let is_passed = |&(bound, room): &(Bound, Room)| {
+            !self.has_room(bounds, bound, room.plus(beside.get(bound).unwrap_or_default()))
+        };
         charges.0.iter().copied().filter(is_passed).map(|it| it.0).min().or(for_drains.filter(is_passed).map(|it| it.0))
     }
 
-    fn lack_of_room(&self, bounds: &Bounds, charges: &Charges) -> Option<NotKept> {
-        let bound = self.bound_passed(bounds, charges)?;
+    fn lack_of_room(&self, bounds: &Bounds, charges: &Charges, beside: &Charges) -> Option<NotKept> {
+        let bound = self.bound_passed(bounds, charges, beside)?;
         probe::reached("master: a keep did not fit its bound");
         Some(match bound {
             Bound::Tenant(_) | Bound::TenantRecords(_) => NotKept::TenantLimit,

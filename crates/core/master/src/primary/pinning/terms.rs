@@ -64,7 +64,8 @@ impl Pins {
             let left_s = pin.kept_until_s.saturating_sub(catalog.pins().keep_time());
             let protected_until = if pin.is_renewed_by_use() { u32::MAX } else { cx.unix_s.saturating_add(left_s) };
             it.is_too_brief |= options.expired(protected_until) && !record.terms().expired(options.expires_unix_s);
-            let is_awaited = |slot| is_kept && disk(slot).owner.is_none() && !self.departed.contains(&disk(slot).id);
+            let is_awaited =
+                |slot| is_kept && disk(slot).owner.is_none() && !self.census.departed.contains(&disk(slot).id);
             // A damaged copy misses until it is replaced, so it must never be why a put is declined.
             let mut intact = catalog.copies(name).filter(|&slot| catalog.absence(slot) != Some(Absence::Damaged));
             it.is_binding |= intact.any(|slot| may_return(slot) || is_awaited(slot));
@@ -95,7 +96,7 @@ pub(in crate::primary) struct Terms {
     pub copies: u8,
 }
 
-/// What the terms of all of a request's runs depend on. It looks at every disk.
+/// What the terms of all of a request's runs depend on.
 pub(in crate::primary) struct Prospects<'a> {
     catalog: &'a Catalog,
     bounds: Bounds<'a>,
@@ -125,8 +126,11 @@ impl Pins {
             if hosts.len() < MAX_COPIES && namespace.writable(disk).is_some() && !hosts.contains(&&disk.disk.host) {
                 hosts.push(&disk.disk.host);
             }
+            if has_nodes && hosts.len() == MAX_COPIES {
+                break;
+            }
         }
-        let bounds = Bounds::of(cx.catalog, cx.config.max_records, &self.departed);
+        let bounds = Bounds::clone(&self.bounds(cx));
         Prospects { catalog: cx.catalog, bounds, has_nodes, open_hosts: hosts.len() }
     }
 
