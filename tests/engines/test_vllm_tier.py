@@ -8,7 +8,7 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
-from harness import PATIENT, tokens, vllm_environment
+from harness import PATIENT, Cluster, tokens, vllm_environment
 
 os.environ |= vllm_environment(threads=1)
 sys.path.append(str(Path(__file__).with_name("site-packages")))
@@ -21,6 +21,7 @@ from vllm import SamplingParams
 from vllm.lora.request import LoRARequest
 
 from kvkeep.adapter.identity import Unsupported
+from kvkeep.adapter.routes import Route
 from kvkeep.adapter.store import Store
 from kvkeep.vllm.tier.options import settings_of, with_tier
 
@@ -81,20 +82,25 @@ class Shared:
         assert loaded == 3 and again != score.expected
 
     def test_a_crowd_that_overflows_both_caches_gets_right_answers(self, engine):
-        """Requests are preempted, and the host cache gives its rows to other chunks."""
-        heads = [tokens(next(SEEDS), 2 * CHUNK) for _ in range(3)]
-        prompts = [heads[n % 3] + tokens(next(SEEDS), 2 * CHUNK - 2) for n in range(8)]
-        scores = [engine.ask(it, max_tokens=5, max_load_tokens=0, max_offload_tokens=0)[0].expected for it in prompts]
-        with mock.patch.object(
-            engine.scheduler, "_preempt_request", wraps=engine.scheduler._preempt_request
-        ) as preempt:
-            for _ in range(2):
-                names = [engine.add(prompt, max_tokens=5) for prompt in prompts]
-                answers = [engine.finish(name) for name in names]
-                assert [score for score, _ in answers] == scores
-                engine.empty_host_cache()
-        assert preempt.called or isinstance(self, TestWindows)
-        assert sum(loaded for _, loaded in answers) >= 2 * len(prompts)
+        """The host cache gives its rows to other chunks, and vLLM its blocks to other requests."""
+        heads = [tokens(next(SEEDS), 2 * CHUNK) for _ in range(2)]
+        prompts = [heads[n % 2] + tokens(next(SEEDS), 2 * CHUNK - 1) for n in range(6)]
+        scores = [engine.ask(it, max_tokens=3, max_load_tokens=0, max_offload_tokens=0)[0].expected for it in prompts]
+        for _ in range(2):
+            names = [engine.add(prompt, max_tokens=3) for prompt in prompts]
+            answers = [engine.finish(name) for name in names]
+            assert [score for score, _ in answers] == scores
+            engine.empty_host_cache()
+        assert any(loaded for _, loaded in answers)
+
+    def test_a_preempted_request_resumes_from_the_host_cache(self, engine):
+        score, _ = engine.ask(prompt := prompt_of(3), max_tokens=8, max_offload_tokens=0)
+        name = engine.add(prompt, max_tokens=8)
+        engine.step_until(lambda: any(request.num_output_tokens > 3 for request in engine.scheduler.running), steps=1)
+        assert engine.llm.reset_prefix_cache(reset_running_requests=True)
+        engine.step_until(lambda: engine.scheduler.finished_recving_kv_req_ids or name in engine.ended, steps=1)
+        assert name not in engine.ended
+        assert engine.finish(name)[0] == score.expected
 
 
 class TestWindows(Shared):
@@ -215,6 +221,22 @@ class TestFullAttention(Shared):
             score, _ = engine.ask(prompt := prompt_of(3))
         assert engine.ask_afresh(prompt) == (score.expected, 3)
         assert engine.ask_afresh(prompt) == (score.expected, 3)
+
+
+def test_a_prompt_is_loaded_from_the_group_that_has_it_and_moves_whole(tmp_path):
+    with (
+        Cluster(tmp_path, nodes=1, disk_size="64MiB", groups=2) as cluster,
+        contextlib.closing(Engine(models.llama(tmp_path / "model"), {"masters": cluster.masters, **PATIENT})) as engine,
+    ):
+        with mock.patch.object(Store, "choose", return_value=Route(1, 1)):
+            score, _ = engine.ask_afresh(prompt := prompt_of(3))
+        with mock.patch.object(Store, "choose", return_value=Route(0, 0)):
+            assert engine.ask_afresh(prompt, max_offload_tokens=0) == (score.expected, 0)
+        assert engine.ask_afresh(prompt, max_offload_tokens=0) == (score.expected, 3)
+        with mock.patch.object(Store, "choose", return_value=Route(1, 0)):
+            score, loaded = engine.ask_afresh(longer := prompt + prompt_of(1))
+        with mock.patch.object(Store, "choose", return_value=Route(0, 0)):
+            assert (loaded, *engine.ask_afresh(longer)) == (3, score.expected, 4)
 
 
 def test_frozen_nodes_cost_only_the_hit(tmp_path, options, cluster):

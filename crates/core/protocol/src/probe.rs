@@ -7,6 +7,10 @@
 pub enum Guard {
     /// Broken: a streaming load goes by its first lookup, however long it has been held and whatever its client has removed.
     HeldStreams,
+    /// Broken: a block is a hit once any range of it has come.
+    WholeBlocks,
+    /// Broken: a read of a range takes any chunk of its block for one of its own.
+    OwnRange,
     /// Broken: a namespace opens with an empty free map.
     RebuildFromRecords,
     /// Broken: lookups and reads are served in quarantine.
@@ -51,6 +55,12 @@ pub enum Guard {
     SearchWidens,
     /// Broken: a copy is dropped as surplus for one whose disk is silent.
     SurvivorsAreHeard,
+    /// Broken: extra copies may fill the disks.
+    ExtrasKeepToAFifth,
+    /// Broken: a disk evicts one tenant's objects, and keeps another's extra copies.
+    ExtrasSpareOtherTenants,
+    /// Broken: a copy that is in the log when its object is evicted stays.
+    NewCopiesFollowVictims,
     /// Broken: objects are evicted while a disk file and its copy both hold others.
     TwinsGoFirst,
     /// Broken: once a node is forgotten, the tenants that lend disks bear all of its loss.

@@ -12,9 +12,9 @@ mod turns;
 
 pub use free_map::{Conflict, FreeMap};
 pub use headroom::{
-    Headroom, Stalled, allowance, exceeds_allowance, is_full, leaves_room_for_puts, longest_chain, room_for_copies,
-    spare_share,
+    Headroom, Stalled, allowance, exceeds_allowance, extras_headroom, is_full, leaves_room_for_puts, longest_chain,
+    room_for_copies,
 };
 pub use occupied::Occupied;
-pub use stripe::{Next, Stripe, WIDENING_BLOCKS, stripe_width};
+pub use stripe::{LARGE_BLOCK_BYTES, Next, Stripe, WIDENING_BLOCKS, stripe_width};
 pub use turns::{Turns, counted_room, weight};

@@ -57,6 +57,9 @@ struct Args {
     /// Stands the hosts in racks, and strikes whole ones.
     #[arg(long)]
     racks: bool,
+    /// Gives even the smallest objects an extra copy when they are read.
+    #[arg(long)]
+    extras: bool,
     /// Also starves nodes and masters, cuts nodes off from the clients, and announces stops.
     #[arg(long)]
     partial_faults: bool,
@@ -102,6 +105,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let seeds = args.replay.map_or(args.from..args.from + args.seeds, |seed| seed..seed + 1);
     let plan = |seed| {
         let plan = Plan { upgrades: args.upgrades, groups: args.groups.into(), ..Plan::from_seed(seed) };
+        let plan = if args.extras { plan.with_extras() } else { plan };
         let plan = if args.lender_first { plan.lender_first() } else { plan };
         let plan = Plan {
             has_partial_faults: args.partial_faults,

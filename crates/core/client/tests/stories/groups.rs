@@ -1,6 +1,6 @@
 //! Several groups: where calls go, removes, and choosing.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use kvkeep_client_core::{choice::*, *};
 use kvkeep_protocol::{
@@ -65,6 +65,10 @@ fn answer_probes(stage: &mut Stage, held: &[Option<usize>]) -> Vec<Vec<usize>> {
         stage.reply(&sent, Reply::Probed(Probed { held, capacity: 1 << 30, recent_writes: 1 << 20 }));
     }
     heard
+}
+
+fn offer(group: usize, held: usize, capacity: u64, recent_writes: u64) -> Offer {
+    Offer { group, held, capacity, recent_writes, preference: Preference::Plain }
 }
 
 fn chosen(stage: &Stage, call: CallId) -> Option<Chosen> {
@@ -149,7 +153,7 @@ fn only_its_own_group_hears_that_a_disk_is_out_of_reach_or_is_lent() {
         Request::Unreachable(disks) => Some((sent.master, disks.len())),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(reports), [(0, 0), (10, 1)]);
+    assert_eq!(Vec::from_iter(reports), [(10, 1)]);
 
     stage.machine.lend_in(1);
     stage.machine.set_own_disk(Some(9.into()));
@@ -175,7 +179,7 @@ fn a_few_keys_give_the_choice_that_the_whole_prompt_would() {
             let call = stage.start(Call::Choose { keys: keys(length) });
             let heard = answer_probes(&mut stage, &held.map(Some));
             assert!(heard.iter().all(|it| it.len() <= 4 && it.iter().all(|&keys| keys <= MAX_PROBED_KEYS)));
-            let offer = |(group, &held)| Offer { group, held, capacity: 1 << 30, recent_writes: 1 << 20 };
+            let offer = |(group, &held)| offer(group, held, 1 << 30, 1 << 20);
             let exact = choose(&keys(length), &Vec::from_iter(held.iter().enumerate().map(offer)));
             assert_eq!(chosen(&stage, call), Some(exact), "{length} keys, of which the groups hold {held:?}");
             moved += usize::from(exact.source != exact.target);
@@ -215,18 +219,61 @@ fn a_frozen_group_is_awaited_once_and_is_back_when_it_answers_in_time() {
     // Little could be gained by waiting for the first of these.
     assert_eq!(choose(&mut stage, &[None, Some(98)]), (1, 3));
     assert_eq!(choose(&mut stage, &[None, Some(10)]), (1, 47));
+    let mut waited = 0;
     for _ in 0..1000 {
-        assert_eq!(choose(&mut stage, &[None, Some(10)]), (1, 0));
+        waited += choose(&mut stage, &[None, Some(10)]).1;
         stage.wait_ms(10);
     }
+    assert_eq!(waited, 3, "the master that had not been asked gets one short trial");
     assert!(stage.sent.len() < 20, "a late master is sent nothing more");
     answer_probes(&mut stage, &[Some(90), None]);
-    choose(&mut stage, &[Some(90), Some(10)]);
+    let call = stage.start(Call::Choose { keys: keys(100) });
+    answer_probes(&mut stage, &[None, Some(10)]);
+    stage.wait_ms(2);
+    answer_probes(&mut stage, &[Some(90), Some(10)]);
+    assert_eq!(chosen(&stage, call).unwrap().source, 0);
     let call = stage.start(Call::Choose { keys: keys(100) });
     answer_probes(&mut stage, &[None, Some(10)]);
     stage.wait_ms(40);
     answer_probes(&mut stage, &[Some(90), Some(10)]);
     assert_eq!(chosen(&stage, call).unwrap().source, 0);
+}
+
+#[test]
+fn one_frozen_master_does_not_leave_its_group_out() {
+    let mut stage = with_groups(2);
+    let call = stage.start(Call::Choose { keys: keys(300) });
+    answer_probes(&mut stage, &[None, Some(10)]);
+    let frozen = stage.next();
+    stage.wait_ms(20);
+    let second = stage.next();
+    assert!(second.master != frozen.master && second.request == frozen.request);
+    // The first answer leaves some keys to ask about again, and the late one must not be taken for that.
+    let few = Reply::Probed(Probed { held: 6, capacity: 1 << 30, recent_writes: 1 << 20 });
+    stage.reply(&second, few.clone());
+    stage.reply(&frozen, few);
+    answer_probes(&mut stage, &[Some(220), Some(10)]);
+    assert_eq!(chosen(&stage, call).map(|it| (it.source, it.matched)), Some((0, 220)));
+}
+
+#[test]
+fn a_group_that_stays_slow_delays_one_choice_much() {
+    let mut stage = with_groups(2);
+    let (mut owed, mut waits) = (Vec::<(Time, Sent)>::new(), Vec::new());
+    let mut calls = Vec::new();
+    for millisecond in 0..20_000 {
+        calls.extend((millisecond % 170 == 0).then(|| (stage.start(Call::Choose { keys: keys(60) }), millisecond)));
+        answer_probes(&mut stage, &[None, Some(10)]);
+        owed.extend(stage.sent.drain(..).map(|sent| (stage.now + Duration::from_millis(80), sent)));
+        for (_, sent) in Vec::from_iter(owed.extract_if(.., |(due, _)| *due <= stage.now)) {
+            stage.reply(&sent, Reply::Probed(Probed::default()));
+        }
+        waits.extend(
+            calls.extract_if(.., |(call, _)| stage.result(*call).is_some()).map(|(_, began)| millisecond - began),
+        );
+        stage.wait_ms(1);
+    }
+    assert!(waits.len() > 100 && waits[0] == 50 && waits[1..].iter().all(|&wait| wait <= 3), "{waits:?}");
 }
 
 #[test]
@@ -278,6 +325,27 @@ fn a_group_that_turns_the_client_away_fails_removes_and_no_choice() {
     assert_eq!(chosen(&stage, call).unwrap().matched, 10);
 }
 
+#[test]
+fn new_prompts_go_to_the_lent_disks_group_and_for_a_while_not_where_a_save_has_failed() {
+    let mut stage = with_groups(2);
+    let targets = |stage: &mut Stage| {
+        stage.sent.clear();
+        BTreeSet::from_iter((1000..1040).map(|key| {
+            let call = stage.start(Call::Choose { keys: vec![key.into()] });
+            answer_probes(stage, &[Some(0); 2]);
+            chosen(stage, call).unwrap().target
+        }))
+    };
+    assert_eq!(targets(&mut stage), [0, 1].into());
+    stage.put(&[100]);
+    stage.answer(Reply::Reserved(vec![Reserved::Refused(NoRoom::TooFewHosts)]));
+    assert_eq!(targets(&mut stage), [1].into());
+    stage.wait_ms(10_000);
+    assert_eq!(targets(&mut stage), [0, 1].into());
+    stage.machine.set_own_disk(Some(9.into()));
+    assert_eq!(targets(&mut stage), [0].into());
+}
+
 /// The part of many different prompts that each group is chosen to save.
 fn shares(new_blocks: usize, offers: &[Offer]) -> Vec<f64> {
     let (held, mut shares) = (offers.iter().map(|it| it.held).max().unwrap(), vec![0.0; offers.len()]);
@@ -289,7 +357,6 @@ fn shares(new_blocks: usize, offers: &[Offer]) -> Vec<f64> {
 
 #[test]
 fn saves_follow_the_groups_sizes_and_fill_a_new_group_but_none_without_disks() {
-    let offer = |group, held, capacity, recent_writes| Offer { group, held, capacity, recent_writes };
     let near = |share: f64, expected: f64| assert!((share - expected).abs() < 0.02, "{share} for {expected}");
     near(shares(8, &[offer(0, 32, 3 << 30, 3 << 20), offer(1, 32, 1 << 30, 1 << 20)])[1], 0.25);
     let even = shares(8, &[offer(0, 32, 1 << 30, 1 << 20), offer(1, 0, 1 << 30, 1 << 20)])[1];
