@@ -1,5 +1,6 @@
 """The chart with several groups, as docs/running-groups.md describes it."""
 
+import json
 import subprocess
 from pathlib import Path
 
@@ -11,6 +12,12 @@ from lab import bash, guide, run, wait_for
 from test_kubernetes import follow, get, load, render, shrink, start_kubernetes, status, value
 
 from kvkeep import Client, Status
+
+
+def states_of_groups():
+    """`status` fails while its file still lists a group that has been removed."""
+    shown = subprocess.run(["sh", "exec-console", "kvkeep", "status", "--json"], capture_output=True, text=True)
+    return tuple(group["state"] for group in json.loads(shown.stdout or "{}").get("groups", []))
 
 
 def test_groups_are_installed_added_and_retired_under_load(stack, checkout):
@@ -26,11 +33,13 @@ def test_groups_are_installed_added_and_retired_under_load(stack, checkout):
         bash("helm upgrade --install kvkeep deploy/chart --values values.yaml --wait --wait-for-jobs")
         Path("next").write_text(get("configmap/kvkeep-cluster")["data"]["cluster"])
         Path("next").replace("cluster")
-        wait_for(lambda: tuple(group["state"] for group in status()["groups"]) == states, "the groups", seen=status)
+        wait_for(lambda: states_of_groups() == states, "the console's copy of the file", seen=states_of_groups)
 
     apply("serving", "serving")
     run("sh", "exec-console", "kvkeep", "quota", "acme", "90MB", "--timeout=60s")
-    client = stack.enter_context(Client(str(checkout / "cluster"), tenant="acme", credentials="credentials", timeout=60))
+    client = stack.enter_context(
+        Client(str(checkout / "cluster"), tenant="acme", credentials="credentials", timeout=60)
+    )
     saved, servers = ["first"], [pod for pod in kubelet.pods.values() if "init" not in pod.name]
     assert client.in_group(1).put("first", value("first")) is Status.SAVED
     with load(client.in_group(1), saved):
