@@ -208,6 +208,16 @@ def launch(stack: ExitStack, machine: peer.Machine, *command: str) -> int:
     return process.pid
 
 
+def bond(machine: peer.Machine, clients_port: str, speed: str) -> None:
+    """Deals the flows that leave a machine to 16 links, by the client's port, which Linux makes even."""
+    lines = ["qdisc replace dev uplink root handle 1: htb"]
+    for link in range(16):
+        lines.append(f"class add dev uplink parent 1: classid 1:{link + 1} htb rate {speed} burst 128k quantum 60000")
+        lines.append(f"filter add dev uplink parent 1: u32 match ip {clients_port} {2 * link} 0x1e flowid 1:{link + 1}")
+    command = ["nsenter", f"--net={machine['namespace']}", "tc", "-batch", "-"]
+    subprocess.run(command, input="\n".join([*lines, ""]), text=True, check=True)
+
+
 def start_kvkeep(stack: ExitStack, program: str, words: Words, cluster: dict[str, Any], size: int) -> list[int]:
     folder, machines = cluster["dir"], cluster["machines"]
     for listed in (cluster["masters"], machines["masters"]):
@@ -256,6 +266,10 @@ def start(stack: ExitStack, args: argparse.Namespace, words: Words) -> System:
         ]
     cluster = ask()
     machines = cluster["machines"]
+    if args.bond:
+        for machine in machines["nodes"]:
+            bond(machine, "dport", args.bond)
+        bond(machines["workers"][0], "sport", args.bond)
     # A prefix lies on only some of the nodes, so each needs room for more than its share.
     size = max(shape.held * shape.bytes for shape in args.shapes) * 2 // nodes + (200 << 20)
     if kind == "kvkeep":
@@ -323,6 +337,7 @@ def main() -> None:
     add("--kvkeep", default="kvkeep", help="the program")
     add("--valkey", default="valkey-server", help="the program")
     add("--flag", action="append", default=[], help="for the machines, such as --flag=--node-link=10Gbit")
+    add("--bond", metavar="SPEED", help="caps each flow but the bare loop's, as a bond of links of 500mbit would")
     add("--json", action="store_true", help="print a JSON object on each line")
     args = parser.parse_args()
     choices = [dict(word.partition("=")[::2] for word in system.split(",")) for system in args.systems]

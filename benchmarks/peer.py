@@ -111,7 +111,7 @@ def spawn(
 
 def settings(ip: str) -> dict[str, str]:
     """The environment of a Mooncake process at this address."""
-    connections, workers = int(os.environ.get("PEER_CONNECTIONS", 4)), int(os.environ.get("PEER_WORKERS", 16))
+    connections, workers = int(os.environ.get("PEER_CONNECTIONS", 8)), int(os.environ.get("PEER_WORKERS", 16))
     if os.environ.get("PEER_TRANSPORT") == "tcp":
         return SETTINGS | OLDER_TCP | {"MC_TCP_LANES_PER_PEER": str(connections)}
     hp_tcp = {"enable": True, "bind_address": ip, "advertise_address": ip}
