@@ -34,9 +34,11 @@ impl Wire for Raw {
     }
 }
 
-/// A message whose last part is `new` in place of `old`.
+/// A message with `new` in place of its last `old`.
 fn replace(message: &impl Wire, old: &impl Wire, new: &impl Wire) -> Raw {
-    Raw([wire::to_vec(message).strip_suffix(&wire::to_vec(old)[..]).unwrap(), &wire::to_vec(new)].concat())
+    let (message, old) = (wire::to_vec(message), wire::to_vec(old));
+    let at = message.windows(old.len()).rposition(|part| part == old).unwrap();
+    Raw([&message[..at], &wire::to_vec(new), &message[at + old.len()..]].concat())
 }
 
 fn with_new_field(record: &impl Wire, is_required: bool) -> Raw {

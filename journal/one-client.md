@@ -1,0 +1,103 @@
+# How fast can one client load and save?
+
+**Chosen:** a large write goes in parts over several lanes. A disk file in memory is read by the lane that sends it, a read goes first to idle lanes, and short
+records share a send. Long loads then run at the speed of a bare loop. **Two targets are missed:** 0.65 of Mooncake's time for blocks of 630 KiB, and Mooncake's time for a get of 4 KiB.
+
+Unless marked, figures are from one session on an idle virtual machine of 32 AMD EPYC threads, 16 at each end, with TLS over veth and four nodes on tmpfs.
+`benchmarks/one_client.py` has the systems take turns call by call. A cell is the median in ms, and then CPU seconds a GB on the nodes and in the client.
+The trials are at ee77651d, behind `TRIAL_` variables, and `benchmarks/trials.sh` there runs them. "Before" is 86290b07, whose data path is 0.5.0's.
+Variants that can't affect a call differ by up to a tenth, so that is the noise. Reads were not yet cut into ranges.
+
+## A fair Mooncake
+
+The comparison had used Mooncake's older transport. `hp_tcp` gains with every connection, which the first look at it, with one, had missed.
+
+| Connections to a node, and threads | Load 1,100 × 630 KiB | Save | Load 1,100 × 112 KiB | Save | Get 4 KiB |
+|---|---|---|---|---|---|
+| Older TCP, 4 | 187 | 492 | **45** | 113 | **0.39** |
+| `hp_tcp`, 1 and 4 | 215 | 214 | 73 | 91 | 0.41 |
+| 2 and 8 | 138 | 151 | 62 | 66 | 0.47 |
+| 4 and 16 | 96 | 108 | 62 | **63** | 0.45 |
+| 8 and 16, now the default | **74** | **91** | 61 | **63** | 0.46 |
+| Valkey, a Python thread for each of 4 nodes | 134 | 202 | 29 | 58 | 0.15 |
+
+No one setting is best, so compare with the bold figure of each column. More than 8 connections were not tried. Valkey's loads cost 0.48 and 0.33 s/GB,
+which is the floor for TCP with no check, cipher or disk. Its times are bound by one thread a server.
+
+## Where a load's time went
+
+`kvkeep bench floor` is the limit: the same read, two checksums, two AES passes and decode, on blocking sockets. A profile of both showed the client at the bare loop's cost already.
+The node's gap was in three places. A disk thread copied up to 4 MiB ahead into memory that was in no cache. The lane's checksum then fetched it from another core, at twice
+the cost. And each I/O woke two threads.
+
+| Load | 1,100 × 630 KiB | 1,100 × 112 KiB | 256 × 16 MiB | 1 × 40 MB |
+|---|---|---|---|---|
+| Before | 71.6, 1.04, 0.65 | 24.1, 0.86, 0.55 | 321, 1.02, 0.75 | 15.7, 0.99, 0.66 |
+| **All changes** | 63.3, 0.70, 0.56 | 23.7, 0.63, 0.52 | 242, 0.72, 0.66 | 13.5, 0.75, 0.65 |
+| Without reading memory in place | 77.5, 1.04, 0.62 | 24.9, 0.88, 0.54 | 335, 1.03, 0.74 | |
+| Without gathered sends | 65.1, 0.69, 0.57 | 22.0, 0.68, 0.54 | | |
+| Without idle lanes first | 67.4, 0.68, 0.57 | 23.2, 0.63, 0.52 | | 14.7, 0.76, 0.66 |
+| With 32 streams | 62.6, 0.73, 0.57 | 23.8, 0.65, 0.54 | 237, 0.76, 0.70 | 15.4, 0.79, 0.72 |
+| The bare loop | 58.7, 0.70, 0.54 | 15.8, 0.69, 0.54 | 235, 0.69, 0.57 | 12.1, 0.80, 0.62 |
+| Mooncake | 73.5 at best | 45 at best | 339 with 4 connections | 39.5 |
+
+- **Reading memory in place is nearly all of the gain, and it is only for disk files on tmpfs.** A drive still needs its threads. Its DMA spares the copy, but the checksum still
+  reads cold memory. No drive was measured here. [An earlier trial](hand-offs-and-pacing.md) without disk threads gained little, because it still read ahead.
+  The gain comes from reading one chunk, just before it is sealed, into the thread's own buffer.
+- **Gathering** saves 8% of the node's CPU for short blocks, and no time.
+- **Idle lanes first** is within the noise here, though it was ahead in four of five shapes. It stays because capped flows need it: one lane's read-ahead is as large as a slow peer's whole window.
+- **Sending a request from the caller's thread,** to spare one wake-up, gave 1.02 ms against 1.04 for a get of 4 KiB. It was dropped.
+- **Sending without a copy was not built.** Clearing and filling the socket's pages is 12% of a node. But veth turns `MSG_ZEROCOPY` into a copy, so no gain can be measured here,
+  and `vmsplice` never says when a buffer is free. It needs a real network card.
+
+## A write in parts
+
+A put of 40 MB used one lane, and so one core at each end. Chunks are stored end to end at any length, so a part's first byte lies anywhere in a disk block.
+
+| Design | Verdict |
+|---|---|
+| Take chunks from any lane, and put them in order on the node | Not built. It adds a copy on one thread, and a slow lane makes the node hold all that the others send |
+| Pad each part to a disk block | Not built. It changes the format on disk |
+| A part repeats the end of the chunk before it | Not possible with `encrypt`, whose nonces are random |
+| **The client says where each part begins, and the node writes the shared blocks** | Chosen. The bytes on disk are those of a whole write, which a property test compares |
+
+| Save | 20 × 2 MB | 1 × 40 MB | 256 × 16 MiB | 1,100 × 630 KiB |
+|---|---|---|---|---|
+| Before | 23.4, 0.90, 1.03 | 38.6, 0.70, 0.95 | 545, 1.07, 1.10 | 124, 0.85, 0.91 |
+| Parts of half a lane's share of what no lane had taken | 21.5, 0.92, 1.02 | **24.8**, 0.88, 1.01 | 626, 1.20, 1.12 | 117, 0.98, 0.95 |
+| Mooncake | 17.3, 0.66, 1.29 | 39.3, 0.51, 1.88 | 636, 0.53, 0.96 | 91 at best |
+
+So one large put takes 1.06 times as long as twenty small ones did, where it took 1.65. But long saves lost 15%, in a median of only two. Lanes take writes as soon as they have credit,
+so little is ever untaken, and that rule cut every write. A part is now a lane's share of all the writes under way, which leaves them whole once each lane has one. That rule has not been timed on an idle machine.
+
+## Lanes where flows are capped
+
+A session got a lane for each 400 MB/s, so a flow that was capped below that never earned a second. No reading of one flow tells a cap from a full link.
+
+| Rule | Verdict |
+|---|---|
+| Add a lane when each carries about the most that one ever has | Not built. A full link then keeps a needless lane for good, and [more flows resend more](lanes.md#how-many-lanes) |
+| A trial for each session | Not built. A session's rate doubles whenever a neighbour ends, which would pass for a gain |
+| **A trial for the whole client, against the best rate that it ever had** | Chosen. On a full link no trial can beat that. It misses one far node among near ones |
+
+The 400 MB/s rule stays for fast links, where it widens a session within one load, and a trial takes over a second.
+With `--bond 500mbit --flag=--link=3Gbit --shapes 64x2MB` and one node, on a busy machine, saves went from 0.086 to 0.41 GB/s. The loads that followed went from 0.088 to 0.52, which is 98% of the link.
+
+## One node with eight disks
+
+| GB/s | Eight nodes | One node with eight disk files |
+|---|---|---|
+| Eight clients get 8 MiB (`bench io`) | 10.3 | 10.9 |
+| They put | 6.8 | 7.0 |
+| One client loads 64 × 16 MiB | 10.8 | 8.0, and 7.0 before |
+
+The host took part of the cores in that run. One client has at most half of its `streams` as lanes to one node, which is probably its limit there. A node now has up to 16 threads for
+each disk, and not 16 in all, which was not timed.
+
+## What stands in the way
+
+- **Long loads** are bound by CPU: the bare loop itself reaches only 18.3 GB/s on these threads, and takes 0.80 of Mooncake's time for 630 KiB. The target of 0.65 needs fewer passes than the promises allow.
+- **Blocks of 112 KiB** take 8 ms more than the bare loop at the same CPU. That is probably the serial start, with its 1,100 keys, buffers and lookup. It was not profiled.
+- **A get of 4 KiB** takes 1.02 ms against Mooncake's 0.66 in the same turns, and took 1.15. With one master it takes 0.72. So the gap is the round in which a primary confirms that it still leads,
+  which Mooncake's lone master has not. Only a lease on clocks would remove it, and safety must not rest on one.
+- **Saves** of many blocks cost the nodes about twice Mooncake's CPU, for the cipher, the checksum and the copy into the file.
