@@ -8,7 +8,7 @@ up at once and take turns, so that a busy machine slows them alike. Every loaded
 
 | System | What it is | Options, after commas |
 |---|---|---|
-| kvkeep | From disk files, with TLS | clear, encrypt, streams=N, disks=N, build=FOLDER |
+| kvkeep | From disk files, with TLS | clear, encrypt, streams=N, disks=N, masters=1, build=FOLDER |
 | mooncake | From memory, in the clear. See peer.py | tcp, connections=N, workers=N |
 | valkey | From memory, in the clear, with a thread for each connection | connections=N |
 | bare | `kvkeep bench floor`: kvkeep's passes and nothing else. It only loads | streams=N |
@@ -208,8 +208,20 @@ def launch(stack: ExitStack, machine: peer.Machine, *command: str) -> int:
     return process.pid
 
 
+def bond(machine: peer.Machine, clients_port: str, speed: str) -> None:
+    """Deals the flows that leave a machine to 16 links, by the client's port, which Linux makes even."""
+    lines = ["qdisc replace dev uplink root handle 1: htb"]
+    for link in range(16):
+        lines.append(f"class add dev uplink parent 1: classid 1:{link + 1} htb rate {speed} burst 128k quantum 60000")
+        lines.append(f"filter add dev uplink parent 1: u32 match ip {clients_port} {2 * link} 0x1e flowid 1:{link + 1}")
+    command = ["nsenter", f"--net={machine['namespace']}", "tc", "-batch", "-"]
+    subprocess.run(command, input="\n".join([*lines, ""]), text=True, check=True)
+
+
 def start_kvkeep(stack: ExitStack, program: str, words: Words, cluster: dict[str, Any], size: int) -> list[int]:
     folder, machines = cluster["dir"], cluster["machines"]
+    for listed in (cluster["masters"], machines["masters"]):
+        del listed[int(words.get("masters", 3)) :]
     common = [f"--masters={','.join(cluster['masters'])}", f"--credentials={cluster['credentials']}", "--log=error"]
     for number, machine in enumerate(machines["masters"]):
         flags = [f"--listen={machine['ip']}:{PORT}", f"--dir={folder}/master-{number}"]
@@ -254,6 +266,10 @@ def start(stack: ExitStack, args: argparse.Namespace, words: Words) -> System:
         ]
     cluster = ask()
     machines = cluster["machines"]
+    if args.bond:
+        for machine in machines["nodes"]:
+            bond(machine, "dport", args.bond)
+        bond(machines["workers"][0], "sport", args.bond)
     # A prefix lies on only some of the nodes, so each needs room for more than its share.
     size = max(shape.held * shape.bytes for shape in args.shapes) * 2 // nodes + (200 << 20)
     if kind == "kvkeep":
@@ -321,6 +337,7 @@ def main() -> None:
     add("--kvkeep", default="kvkeep", help="the program")
     add("--valkey", default="valkey-server", help="the program")
     add("--flag", action="append", default=[], help="for the machines, such as --flag=--node-link=10Gbit")
+    add("--bond", metavar="SPEED", help="caps each flow but the bare loop's, as a bond of links of 500mbit would")
     add("--json", action="store_true", help="print a JSON object on each line")
     args = parser.parse_args()
     choices = [dict(word.partition("=")[::2] for word in system.split(",")) for system in args.systems]
