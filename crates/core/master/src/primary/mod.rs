@@ -112,7 +112,7 @@ impl Primary {
             admission: Admission::default(),
             reservations: Reservations::new(hash_seed),
             evictions: Evictions::new(hash_seed),
-            pins: Pins::default(),
+            pins: Pins::new(hash_seed),
             copies: Copies::new(now),
             relief: Relief::default(),
             sweeps: Sweeps::new(catalog),
