@@ -17,7 +17,8 @@ from ..engine import RELEASE
 from ..uncached import Untested
 from .options import without_kvkeep
 
-TIER_RELEASE = replace(RELEASE, engine="the offloading of vLLM", tested=("0.31.0", "0.32.0", "0.34.0", "0.36.0"))
+_TESTED = ("0.31.0", "0.32.0", "0.33.0", "0.34.0", "0.35.0", "0.36.0")
+TIER_RELEASE = replace(RELEASE, engine="the offloading of vLLM", tested=_TESTED)
 
 
 def _real() -> Any:
