@@ -6,6 +6,7 @@
 
 use std::{
     io::{self, IoSlice, IoSliceMut},
+    mem,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -133,6 +134,7 @@ impl Lane {
                 socket: writing,
                 turn: Turn::default(),
                 cipher: sealing,
+                sealed: None,
                 shared: Vec::new(),
             },
             receiver: LaneReceiver {
@@ -187,6 +189,8 @@ pub struct LaneSender {
     cipher: Option<Cipher>,
     /// The record that frames and small bodies are gathering in.
     shared: Vec<u8>,
+    /// Sealed records that wait to share a system call, and their length.
+    sealed: Option<(Scratch, usize)>,
 }
 
 impl LaneSender {
@@ -199,10 +203,10 @@ impl LaneSender {
         self.send_with(message, &[]).await
     }
 
-    /// Sends a message and then at most a chunk of bytes. If those are few, both may wait here until [`Self::flush`].
+    /// Sends a message and then at most a chunk of bytes. Both may wait here until [`Self::flush`].
     pub async fn send_with(&mut self, message: &impl Wire, body: &[u8]) -> io::Result<()> {
         if self.shared.len() >= BULK_BYTES as usize - MAX_FRAME_BYTES - PREFIX_BYTES {
-            self.flush().await?;
+            self.write(&[]).await?;
         }
         frame::encode(message, &mut self.shared);
         if body.len() >= BULK_BYTES as usize {
@@ -216,26 +220,43 @@ impl LaneSender {
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
-        if self.shared.is_empty() { Ok(()) } else { self.write(&[]).await }
+        if !self.shared.is_empty() {
+            self.write(&[]).await?;
+        }
+        self.send_sealed().await
     }
 
-    /// Writes the shared record, and then `body` as another.
+    /// Ends the shared record, and adds `body` as another.
     async fn write(&mut self, body: &[u8]) -> io::Result<()> {
-        let shared = std::mem::take(&mut self.shared);
+        let shared = mem::take(&mut self.shared);
         let records = &[&shared[..], body][..1 + usize::from(!body.is_empty())];
         let lengths = [shared.len(), body.len()].map(|length| (length as u32).to_le_bytes());
-        let Some(cipher) = &mut self.cipher else {
+        if self.cipher.is_none() {
             let mut parts = [&lengths[0][..], &shared, &lengths[1], body].map(IoSlice::new);
             return unless_stalled(write_all(&self.socket, &mut parts[..2 * records.len()])).await;
-        };
-        let (mut sealed, mut end) = (Scratch::take(), 0);
+        }
+        let bytes = records.iter().map(|record| PREFIX_BYTES + record.len() + TAG_BYTES).sum();
+        self.make_room(bytes).await?;
+        let cipher = self.cipher.as_mut().expect("that was checked");
+        let (memory, end) = self.sealed.get_or_insert_with(|| (Scratch::take(), 0));
         for (length, record) in lengths.iter().zip(records) {
-            let out = &mut sealed[end..][..length.len() + record.len() + TAG_BYTES];
+            let out = &mut memory[*end..][..length.len() + record.len() + TAG_BYTES];
             out[..length.len()].copy_from_slice(length);
             cipher.seal(record, &mut out[length.len()..]);
-            end += out.len();
+            *end += out.len();
         }
-        unless_stalled(self.socket.write_all(&sealed[..end])).await
+        // The next chunk is likely to be as long. If that would not fit, these go now, while they are in the core's cache.
+        self.make_room(bytes).await
+    }
+
+    async fn make_room(&mut self, bytes: usize) -> io::Result<()> {
+        let has_room = self.sealed.as_ref().is_none_or(|(memory, end)| end + bytes <= memory.len());
+        if has_room { Ok(()) } else { self.send_sealed().await }
+    }
+
+    async fn send_sealed(&mut self) -> io::Result<()> {
+        let Some((memory, end)) = self.sealed.take() else { return Ok(()) };
+        unless_stalled(self.socket.write_all(&memory[..end])).await
     }
 }
 
@@ -377,7 +398,7 @@ impl Input {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 count => break count?,
             }
-            if std::mem::replace(&mut self.low_water, enough) != enough {
+            if mem::replace(&mut self.low_water, enough) != enough {
                 set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, enough as libc::c_int);
             }
             if enough == 1 {
