@@ -17,7 +17,7 @@ It compares only plain text. So a request with an adapter, media or embeddings k
 
 An object's key held a digest of its worker's layout as well as the key space, and that digest names vLLM's classes. The key space already covered every worker's layout, so the key now holds only the worker's place.
 
-The limit is that of any trial: three prompts of 2,048 tokens can't show a difference that appears only in a longer one. The two releases in our test share their CPU kernels, so a real change of layout was not met. A planted one fails the trial.
+The limit is that of any trial: three prompts of 2,048 tokens can't show a difference that appears only in a longer one. vLLM 0.32 to 0.36 passed, and so did SGLang 1.0.1 to 1.0.2. Each pair shares its CPU kernels, so a real change of layout was not met. A planted one fails the trial.
 
 ## The releases that Dynamo and llm-d pin
 
@@ -32,5 +32,7 @@ SGLang 0.5.21 and 0.5.23 lack a dozen of the places that the adapter uses. They 
 | A rank's share under context parallelism, in 0.5.21 | It is refused under both |
 | More than 30 bits of an image in a page's hash, in 0.5.21 | Requests with media reuse no state |
 | A way to tell a streaming session's first turn, in 0.5.21 | No turn of such a session loads |
+
+Neither release gives our windowed test models a pool of their own, so that pool needs `experimental`. The test of routed experts passes under 0.5.23. Under 0.5.21 it crashes in SGLang's allocator, whose kernel Triton interprets on a CPU, and we did not try that without kvkeep.
 
 SGLang 0.5.21 ends its scheduler if the flush after a weight update fails, with or without kvkeep.

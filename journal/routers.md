@@ -31,4 +31,6 @@ That indexer matched a block whose `extra_keys` held a plain salt against a quer
 | A middleware that answers | No. It would run before vLLM's check of the API key |
 | **A middleware that only adds a route under `/v1`** | Chosen |
 
+A new server at first answered 0 until it had served a request, since vLLM's own calls at the start made the weights suspect. An answer loads nothing, so it now uses the last key space unless a call may have changed the weights.
+
 The engine answers with the names that a request would get, so another tenant, salt or adapter sees 0. No router that we could install calls such a route: Dynamo's can consult only Mooncake. SGLang has no such route yet.
