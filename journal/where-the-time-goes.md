@@ -32,3 +32,7 @@ By arithmetic such a block takes 320 ms over one node's link, uncompressed, so a
 ## Not measured
 
 The replay gives only the mean and the busiest link, and not each machine's time spent computing, sending and waiting. It does not say what a single slow load waited for, so the cause above is an inference.
+
+## The question for the whole fleet
+
+[One group's slice](slice-of-the-fleet.md) had no groups, no real probes and an eighth of the connections. Do 6,000 clients that each talk to 24 masters and 400 nodes stay on time at the brief's peak, and where does their time go?
