@@ -14,11 +14,11 @@ use kvkeep_protocol::KeyDigest;
 pub(crate) use self::search::Search;
 
 /// What a move may write again on average, as a part of the prompt's new blocks, if the two groups are about equally busy.
-const LEAST_SPREAD: f64 = 0.02;
+const LEAST_SPREAD: f64 = 0.005;
 /// How much more if the drawn group has had no saves at all, as a new one has not.
 const MOST_SPREAD: f64 = 4.0;
-/// That falls so steeply that a group with half of another's writes gains less than the least.
-const STEEPNESS: i32 = 8;
+/// That falls so steeply that a group with a third of another's writes gains about as much as the least.
+const STEEPNESS: i32 = 16;
 /// A group's writes change its weight in the draw by this factor at most, either way.
 const MOST_BIAS: f64 = 2.0;
 
