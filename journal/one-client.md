@@ -24,6 +24,8 @@ The comparison had used Mooncake's older transport. `hp_tcp` gains with every co
 No one setting is best, so compare with the bold figure of each column. More than 8 connections were not tried. Valkey's loads cost 0.48 and 0.33 s/GB,
 which is the floor for TCP with no check, cipher or disk. Its times are bound by one thread a server.
 
+On slow links the transport hardly matters. In a small scale model (4 nodes, 7 requests a second, one seed, a busy machine), 98.9% of found bytes were on time with `hp_tcp`, and 99.6% with the older one.
+
 ## Where a load's time went
 
 `kvkeep bench floor` is the limit: the same read, two checksums, two AES passes and decode, on blocking sockets. A profile of both showed the client at the bare loop's cost already.
@@ -97,7 +99,8 @@ each disk, and not 16 in all, which was not timed.
 ## What stands in the way
 
 - **Long loads** are bound by CPU: the bare loop itself reaches only 18.3 GB/s on these threads, and takes 0.80 of Mooncake's time for 630 KiB. The target of 0.65 needs fewer passes than the promises allow.
-- **Blocks of 112 KiB** take 8 ms more than the bare loop at the same CPU. That is probably the serial start, with its 1,100 keys, buffers and lookup. It was not profiled.
+- **Blocks of 112 KiB** take 8 ms more than the bare loop at the same CPU. In a profile on a busy machine, the thread that hears the masters spent 1.7 ms on each load before and while its reads began.
+  The rest is probably the other serial steps: 1,100 keys and buffers from Python, and the lookup.
 - **A get of 4 KiB** takes 1.02 ms against Mooncake's 0.66 in the same turns, and took 1.15. With one master it takes 0.72. So the gap is the round in which a primary confirms that it still leads,
   which Mooncake's lone master has not. Only a lease on clocks would remove it, and safety must not rest on one.
 - **Saves** of many blocks cost the nodes about twice Mooncake's CPU, for the cipher, the checksum and the copy into the file.

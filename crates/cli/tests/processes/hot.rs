@@ -125,7 +125,8 @@ fn an_object_that_saturates_its_node_gains_a_copy_and_gives_it_back() -> Result<
 #[test]
 fn a_removed_value_is_served_from_no_ram_cache_further_copy_or_local_cache() -> Result<()> {
     const VERSIONS: u64 = 4;
-    let rig = Rig::with(capped(3))?;
+    // A disk file in memory uses no RAM cache, and /tmp may be there.
+    let rig = Rig::with(Spec { scratch: Some("/var/tmp".into()), ..capped(3) })?;
     // As a peer it would take reads off the nodes, which must stay saturated until they make copies.
     let local_cache = Some(LocalCache { serve_peers: false, ..LocalCache::new(rig.path("local-cache"), 64 << 20) });
     let near = Client::new(Config { local_cache, timeout: PATIENCE, ..Config::new(rig.addresses(), TENANT) })?;
