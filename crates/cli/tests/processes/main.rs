@@ -1,5 +1,6 @@
 //! Tests of real processes on loopback. Each checks hit counts as well as bytes, and none asserts on speed.
 
+mod announced_stop;
 mod bad_input;
 mod bench_io;
 mod c_callers;
