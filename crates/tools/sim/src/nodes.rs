@@ -61,6 +61,8 @@ pub struct NodeHost {
     pub disk: Rc<FaultyDisk>,
     pub backup: Option<Vec<u8>>,
     pub node: Option<Node>,
+    /// What it reports while no faults strike.
+    pub steady_load: Load,
     /// The last fence that it answered.
     pub fenced: (Epoch, MountGeneration),
     /// Until the disk opens.
@@ -138,7 +140,7 @@ impl World {
         self.step(host, HEARTBEAT / 2, move |world| world.tick_node(host));
         // Any load must be safe, so nodes claim one at random, and keep to it for a second or two.
         if !self.stormy || self.rng.random_ratio(1, 15) {
-            let load = if self.stormy { self.random_load() } else { Load::default() };
+            let load = if self.stormy { self.random_load() } else { self.nodes[&host].steady_load };
             self.drive_node(host, |node, _| node.set_load(load));
         }
         let wall = self.wall_clock(host);

@@ -6,6 +6,7 @@ use kvkeep_catalog::Name;
 use kvkeep_client_core::{Call, PutOptions, Status};
 use kvkeep_protocol::{
     KeyDigest,
+    mount::Gauge,
     probe::{self, Guard},
 };
 use rand::Rng;
@@ -36,6 +37,8 @@ pub enum PartialFault {
     StarvedNode,
     /// That node announces its stop. No load may miss.
     AnnouncedStop,
+    /// An empty node whose link has a tenth of the others' rate joins full ones.
+    SlowNodeJoins,
     StarvedPrimary,
     StarvedStandby,
     /// Whichever master leads is starved, as by its load under a limit on its CPU. The role may move once.
@@ -58,6 +61,7 @@ pub fn run_partial_fault(seed: u64, fault: PartialFault, broken: &[Guard]) -> Op
         | PartialFault::StarvedStandby
         | PartialFault::StarvedByLeading
         | PartialFault::AllMastersStarved => world.serve_with_ill_master(fault),
+        PartialFault::SlowNodeJoins => world.add_slow_node(),
         _ => world.serve_with_ill_node(fault),
     }
     probe::set_broken(&[]);
@@ -161,6 +165,25 @@ impl World {
             if let taken @ 6.. = records(self).saturating_sub(before) {
                 self.oracle.violate(Promise::Recovery, format!("the starved node took {taken} of 120 puts"));
             }
+        }
+    }
+
+    fn add_slow_node(&mut self) {
+        let (client, slow, full) = (self.client_hosts().start, self.spare_host(), 7 * self.blocks_per_disk());
+        self.oracle.upset(Duration::from_secs(3600));
+        self.save_lone(client, 0..full);
+        self.start(slow);
+        for host in self.node_hosts().chain([slow]) {
+            let (rate, queued) = if host == slow { (10_000_000, 2_000_000) } else { (100_000_000, 0) };
+            self.nodes.entry(host).or_default().steady_load.send = Gauge { rate, moved: rate / 20, queued };
+        }
+        self.run_for(HEALS_WITHIN);
+        self.save_lone(client, full..full + 610);
+        let disk = self.disk_on(slow);
+        let catalog = &self.oracle.catalog;
+        let taken = catalog.namespace(catalog.namespace_number(disk).expect("it has mounted")).usage.records;
+        if !(5..=20).contains(&taken) {
+            self.oracle.violate(Promise::Recovery, format!("the slow node took {taken} puts, where its share is 10"));
         }
     }
 

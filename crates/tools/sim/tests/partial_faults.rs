@@ -40,6 +40,11 @@ fn a_starved_node_gets_few_puts() {
 }
 
 #[test]
+fn an_empty_node_with_a_slow_link_gets_only_its_share() {
+    holds_only_with(Guard::IllDisksGetLess, PartialFault::SlowNodeJoins, "slow node took");
+}
+
+#[test]
 fn an_announced_stop_costs_a_shared_prompt_no_load() {
     holds_only_with(Guard::IllDisksAreCovered, PartialFault::AnnouncedStop, "shared prompt");
 }
