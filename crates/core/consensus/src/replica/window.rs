@@ -64,7 +64,12 @@ impl Window {
         self.quickest_since_resize = self.quickest_since_resize.min(now - sent);
         self.has_queued |= queued > target;
         // A heartbeat that is sent just as a lone piece arrives does not queue, however slow the link is.
-        let has_room = if self.pieces == 1 { !self.has_queued } else { queued <= target };
+        // One that is sent as the first of two arrives waits only for the second, which may have passed for the round trip.
+        let has_room = match self.pieces {
+            1 => !self.has_queued,
+            2 => !self.has_queued && sent - self.resized_at >= self.round_trip,
+            _ => queued <= target,
+        };
         if self.pieces == 1 && sent - self.resized_at > MEASURE_AGAIN_AFTER {
             // Under load the link never drains, and a path that has grown longer would pass for a queue for ever.
             self.round_trip = self.quickest_since_resize;

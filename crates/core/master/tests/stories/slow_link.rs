@@ -82,7 +82,7 @@ impl Group {
 
     /// Slows the far link, and saves 2,000 objects a second until its standby lags.
     fn flood(&mut self) {
-        self.stage.add_disk(9.into(), 1 << 30, 100_000);
+        self.stage.add_disk(9.into(), 1 << 30, 250_000);
         self.pass(2, |_| {});
         self.standbys[FAR].byte_time = SLOW_BYTE;
         self.pass(20, Self::save_more);
@@ -118,7 +118,8 @@ fn the_queue_before_a_lagging_standby_drains_under_a_flood_of_puts() {
     group.flood();
     // What was sent before the standby was known to lag must cross first.
     group.pass(20, Group::save_more);
-    group.pass(5, |group| {
+    // Long enough for the window to try to grow several times (B2410).
+    group.pass(60, |group| {
         group.save_more();
         let link = &group.standbys[FAR].link;
         let queue = link.back().map_or(Duration::ZERO, |(at, _)| *at - group.stage.now);
