@@ -58,6 +58,13 @@ pub struct CopyOrder {
     pub write: Write,
 }
 
+impl CopyOrder {
+    /// For its read. A copy has no deadline, and ends when its source falls silent. One of the least priority yields to loads.
+    pub fn time_left_ms(&self) -> u32 {
+        kvkeep_protocol::data::Begin::IN_BACKGROUND - u32::from(self.write.grant.priority > 0)
+    }
+}
+
 /// Why a node has stopped for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stopped {

@@ -20,6 +20,7 @@
 //!
 //! No decision walks the peers, and a tick walks only those that have a turn.
 
+mod background;
 mod drive;
 mod flow;
 mod queue;
@@ -39,6 +40,7 @@ use kvkeep_protocol::{
 };
 
 use self::{
+    background::Background,
     drive::Drive,
     flow::{Flow, Pace, Transfer},
     queue::{Crowding, Queue},
@@ -93,6 +95,7 @@ pub struct Scheduler<P> {
     latest_drives: BTreeMap<P, usize>,
     with_turn: BTreeSet<FlowName<P>>,
     deadlines: BTreeSet<(Time, FlowName<P>, TransferId)>,
+    background: Background<P>,
     decisions: Vec<Decision<P>>,
 }
 
@@ -114,12 +117,17 @@ impl<P: Ord + Clone> Scheduler<P> {
             latest_drives: BTreeMap::new(),
             with_turn: BTreeSet::new(),
             deadlines: BTreeSet::new(),
+            background: Background::new(),
             decisions: Vec::new(),
         }
     }
 
     /// A transfer of `bytes` has been asked for. Does nothing if its peer has one with that id on that drive already.
     pub fn begin(&mut self, now: Time, tenant: Option<TenantId>, peer: &P, drive: usize, begin: &Begin, bytes: u64) {
+        if tenant.is_none() && begin.time_left_ms == Begin::IN_BACKGROUND {
+            self.background.add(peer, begin.id, bytes);
+            return self.background.dispatch(now, &mut self.decisions);
+        }
         let name = &(peer.clone(), drive);
         self.drives[drive].forget_rates_if_idle();
         if !self.flows.contains_key(name) {
@@ -168,7 +176,10 @@ impl<P: Ord + Clone> Scheduler<P> {
     /// A transfer will move no more, and `is_whole` if it has moved all of its body. Does nothing if it is not known.
     pub fn end(&mut self, now: Time, peer: &P, drive: usize, id: TransferId, is_whole: bool) {
         let name = &(peer.clone(), drive);
-        let Some(transfer) = self.remove(name, id) else { return };
+        let Some(transfer) = self.remove(name, id) else {
+            self.background.remove(peer, Some(id));
+            return self.background.dispatch(now, &mut self.decisions);
+        };
         let known_so_far = self.drives[drive].clone();
         // Taking a pause for the usual time of a transfer would refuse all those that have waited it out.
         let shows_the_pace = known_so_far.last_paused.is_none_or(|paused| transfer.started_after(paused));
@@ -191,6 +202,8 @@ impl<P: Ord + Clone> Scheduler<P> {
     pub fn leave(&mut self, now: Time, peer: &P) {
         let names = Vec::from_iter((0..self.drives.len()).map(|drive| (peer.clone(), drive)));
         self.latest_drives.remove(peer);
+        self.background.remove(peer, None);
+        self.background.dispatch(now, &mut self.decisions);
         let mut left_tenant = None;
         for name in &names {
             let Some(flow) = self.flows.get(name) else { continue };
@@ -239,6 +252,7 @@ impl<P: Ord + Clone> Scheduler<P> {
         for name in self.with_turn.clone() {
             self.take_turn_if_overstayed(now, &name);
         }
+        self.background.dispatch(now, &mut self.decisions);
         // If a drive has fallen behind, its turns on the link are free for others.
         self.dispatch(now);
     }
@@ -263,7 +277,7 @@ impl<P: Ord + Clone> Scheduler<P> {
 
     /// How many transfers are running or waiting.
     pub fn transfers(&self) -> usize {
-        self.deadlines.len()
+        self.deadlines.len() + self.background.len()
     }
 
     /// A drive's bytes that have not begun to move, but for those that only wait for their own peer's link.

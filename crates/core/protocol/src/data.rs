@@ -210,6 +210,9 @@ pub struct ChunkRange {
 }
 
 impl Begin {
+    /// The time left of a node's read for a copy that nobody waits for. It yields to loads.
+    pub const IN_BACKGROUND: u32 = u32::MAX;
+
     /// Check this of any that another process has sent, before the methods below are used.
     pub fn has_valid_range(&self) -> bool {
         let (blocks, is_write) = (self.request.blocks(), matches!(self.request, DataRequest::Write(_)));

@@ -179,15 +179,14 @@ impl Connection {
     async fn read(
         &mut self,
         shared: &Arc<Shared>,
-        CopyOrder { tenant, write, .. }: &CopyOrder,
+        order @ CopyOrder { tenant, write, .. }: &CopyOrder,
         source: &CopyAt,
         writing: &mut Option<Writing>,
     ) -> Result<Result<(), Refusal>, Failure> {
         self.reads += 1;
         let (lane, id) = (&mut self.lane, TransferId(self.reads));
         let read = Read { namespace: source.namespace, blocks: write.blocks.clone(), generation: source.generation };
-        // A copy has no deadline: it ends when the source falls silent.
-        let (request, time_left_ms) = (DataRequest::Read(read), u32::MAX);
+        let (request, time_left_ms) = (DataRequest::Read(read), order.time_left_ms());
         let begin = Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, may_refer: false, request, range: None };
         lane.sender.send(&ToNode::Begin(begin)).await?;
         lane.sender.flush().await?;

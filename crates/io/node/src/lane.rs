@@ -155,7 +155,9 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
             let room = Arc::clone(&room);
             ahead.push(drive, bytes_each, async move {
                 let chunk = chunk.await;
-                shared.sending.pass(chunk.as_ref().map_or(0, |chunk| chunk.len())).await;
+                let bytes = chunk.as_ref().map_or(0, |chunk| chunk.len());
+                session.yield_to_loads(drive, bytes).await;
+                shared.sending.pass(bytes).await;
                 (transfer, index, chunk, room)
             });
         }

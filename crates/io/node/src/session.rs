@@ -55,6 +55,8 @@ pub(crate) struct Session {
     pub heard: Arc<AtomicBool>,
     /// How many lanes are not being read, since their last chunk waits for the drive or the link's budget.
     held_up: AtomicUsize,
+    /// Whether its latest transfer is a node's that yields to loads. Such a session has one at a time.
+    is_in_background: AtomicBool,
     is_silent: AtomicBool,
 }
 
@@ -163,6 +165,7 @@ impl Session {
             closed: CancellationToken::new(),
             heard: Arc::default(),
             held_up: AtomicUsize::new(0),
+            is_in_background: AtomicBool::new(false),
             is_silent: AtomicBool::new(false),
         }
     }
@@ -216,6 +219,13 @@ impl Session {
         outcome
     }
 
+    /// Call before sending each chunk.
+    pub async fn yield_to_loads(&self, drive: usize, bytes: usize) {
+        if self.is_in_background.load(Relaxed) {
+            self.turns.yield_to_loads(drive, bytes).await;
+        }
+    }
+
     pub fn blocked_since(&self) -> Option<Instant> {
         self.state().blocked.values().min().copied()
     }
@@ -266,6 +276,7 @@ impl Session {
             }
         };
         let line @ (drive, _) = transfer.line;
+        self.is_in_background.store(self.name.0.is_none() && begin.time_left_ms == Begin::IN_BACKGROUND, Relaxed);
         self.state().unread_bytes += transfer.read_bytes;
         let replaced = self.state().transfers.insert(begin.id, transfer);
         if replaced.is_some() {

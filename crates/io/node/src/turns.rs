@@ -8,7 +8,7 @@ use std::{
         Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use kvkeep_node::{Decision, Direction, Scheduler};
@@ -21,6 +21,13 @@ use kvkeep_protocol::{
 use crate::{disk_threads::DiskThreads, session::Session, shared::Shared};
 
 const DIRECTIONS: [Direction; 2] = [Direction::Read, Direction::Write];
+
+/// Copies wait while the loads that have yet to be sent would take longer than this.
+const YIELD_FROM: Duration = Duration::from_millis(5);
+/// They still get one part in this many of the link, so that a repair ends.
+const LEAST_PART: f64 = 8.0;
+const LONGEST_YIELD: Duration = Duration::from_millis(200);
+const YIELD_STEP: Duration = Duration::from_millis(2);
 
 /// Where a transfer waits: a drive's place among the node's, and a direction.
 pub(crate) type Line = (usize, Direction);
@@ -36,6 +43,10 @@ pub(crate) struct Turns {
     /// Bytes a second as last measured, or zero: each drive's reads, and the link's sends.
     read_rates: Vec<AtomicU64>,
     send_rate: AtomicU64,
+    /// The most that the link has lately sent in a second, whether or not it was full.
+    peak_rate: AtomicU64,
+    /// When the next chunk of a copy may pass though loads wait.
+    next_forced: Mutex<Instant>,
 }
 
 impl Turns {
@@ -49,6 +60,8 @@ impl Turns {
             unread_bytes: zeros(),
             read_rates: zeros(),
             send_rate: AtomicU64::new(0),
+            peak_rate: AtomicU64::new(0),
+            next_forced: Mutex::new(Instant::now()),
         }
     }
 
@@ -124,6 +137,26 @@ impl Turns {
         backlogs.max_by_key(|backlog| backlog.micros)
     }
 
+    /// Holds back so many bytes of a copy that nobody waits for, while loads need the link or the drive.
+    pub async fn yield_to_loads(&self, drive: usize, bytes: usize) {
+        loop {
+            let (rate, loads) = (self.peak_rate.load(Relaxed).max(1) as f64, self.all_unread_bytes() as f64);
+            let is_behind = || self.device_queues.get(drive).is_some_and(|queue| queue.is_behind(Direction::Read));
+            if loads <= rate * YIELD_FROM.as_secs_f64() && (loads == 0.0 || !is_behind()) {
+                return;
+            }
+            {
+                let (now, mut next) = (Instant::now(), self.next_forced.lock().unwrap());
+                if now >= *next {
+                    let gap = Duration::from_secs_f64(LEAST_PART * bytes as f64 / rate).min(LONGEST_YIELD);
+                    *next = (*next).max(now - YIELD_STEP) + gap;
+                    return;
+                }
+            }
+            tokio::time::sleep(YIELD_STEP).await;
+        }
+    }
+
     pub fn all_unread_bytes(&self) -> u64 {
         self.unread_bytes.iter().map(|bytes| bytes.load(Relaxed)).sum()
     }
@@ -152,6 +185,8 @@ impl Turns {
         let send = shared.sending.measure(now, link_backlogs[Direction::Read as usize]);
         let receive = shared.receiving.measure(now, link_backlogs[Direction::Write as usize]);
         self.send_rate.store(send.rate, Relaxed);
+        let peak = self.peak_rate.load(Relaxed);
+        self.peak_rate.store(if send.rate > 0 { send.rate } else { send.moved.max(peak - peak / 64) }, Relaxed);
         self.read_rates.iter().zip(&drives).for_each(|(rate, [read, _])| rate.store(read.rate, Relaxed));
         drives.into_iter().map(|[read, write]| Load { send, receive, read, write }).collect()
     }

@@ -88,25 +88,27 @@ pub(super) struct Rules {
     pub queue: Queue,
     pub evicts: Evicts,
     pub payer: Payer,
+    /// Whether loads go first on its source's link and drive. It does not if a client waits for it, or it is to speed loads up.
+    pub yields: bool,
 }
 
 impl Reason {
     #[rustfmt::skip]
     pub fn rules(self) -> Rules {
-        let (queue, evicts, payer) = match self {
-            Self::Keep         => (Queue::Repairs,       Evicts::AtOnce,    Payer::Tenant),
-            Self::Repair       => (Queue::Repairs,       Evicts::AsAPut,    Payer::Tenant),
-            Self::StandIn      => (Queue::Repairs,       Evicts::AsPutsPay, Payer::Tenant),
-            Self::Drain(disk)  => (Queue::Drain(disk),   Evicts::AsAPut,    Payer::Tenant),
-            Self::Rack         => (Queue::Racks,         Evicts::AsPutsPay, Payer::Tenant),
-            Self::ToNode       => (Queue::ToNodes,       Evicts::AtOnce,    Payer::OldCopy),
-            Self::Rebalance    => (Queue::Rebalancing,   Evicts::Never,     Payer::OldCopy),
-            Self::Defragment   => (Queue::Defragmenting, Evicts::Never,     Payer::OldCopy),
-            Self::Relief(disk) => (Queue::Relief(disk),  Evicts::Never,     Payer::Extras),
-            Self::Cover(disk)  => (Queue::Extras(disk),  Evicts::Never,     Payer::Extras),
-            Self::Read(disk)   => (Queue::Extras(disk),  Evicts::Never,     Payer::Extras),
+        let (queue, evicts, payer, yields) = match self {
+            Self::Keep         => (Queue::Repairs,       Evicts::AtOnce,    Payer::Tenant,  false),
+            Self::Repair       => (Queue::Repairs,       Evicts::AsAPut,    Payer::Tenant,  true),
+            Self::StandIn      => (Queue::Repairs,       Evicts::AsPutsPay, Payer::Tenant,  true),
+            Self::Drain(disk)  => (Queue::Drain(disk),   Evicts::AsAPut,    Payer::Tenant,  true),
+            Self::Rack         => (Queue::Racks,         Evicts::AsPutsPay, Payer::Tenant,  true),
+            Self::ToNode       => (Queue::ToNodes,       Evicts::AtOnce,    Payer::OldCopy, false),
+            Self::Rebalance    => (Queue::Rebalancing,   Evicts::Never,     Payer::OldCopy, true),
+            Self::Defragment   => (Queue::Defragmenting, Evicts::Never,     Payer::OldCopy, false),
+            Self::Relief(disk) => (Queue::Relief(disk),  Evicts::Never,     Payer::Extras,  false),
+            Self::Cover(disk)  => (Queue::Extras(disk),  Evicts::Never,     Payer::Extras,  false),
+            Self::Read(disk)   => (Queue::Extras(disk),  Evicts::Never,     Payer::Extras,  true),
         };
-        Rules { queue, evicts, payer }
+        Rules { queue, evicts, payer, yields }
     }
 }
 

@@ -74,6 +74,7 @@ impl Copies {
         let (blocks, bytes, copy) = (cx.catalog.blocks_of(record), record.footprint(), hold.copy_id());
         let link = parts.namespaces[room.home].link.expect("it is writable");
         let others = Few::from_iter(sources.iter().map(|it| it.namespace).filter(|_| reason != Reason::Defragment));
+        let grant = if reason.rules().yields { Grant { priority: 0, ..grant } } else { grant };
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant: name.tenant, blocks, sources, grant });
         parts.placement.spend(cx.now, room.home, bytes);
         parts.evictions.charge(room.charge);
