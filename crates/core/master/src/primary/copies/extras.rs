@@ -1,6 +1,6 @@
 //! Extra copies, which hide the loss of a disk or rack from loads. Nobody asked for them, so they take only free room.
 //!
-//! An object earns one when it is read, or when many prompts begin with it. Each disk gives its objects one at a time, the
+//! An object earns one when it is read, when it carries on a conversation, or when many prompts begin with it. Each disk gives its objects one at a time, the
 //! most promising first, while it has time. Once the room is used up, a new extra takes the place of one that promises far fewer hits.
 //! [`Evictions`](crate::primary::room::eviction::Evictions) takes their room back for puts. See journal/extra-copies.md.
 //!
@@ -13,7 +13,7 @@ use std::{
 };
 
 use kvkeep_catalog::{Amount, Catalog, Mounted, Name, NamespaceNumber, Slot};
-use kvkeep_eviction::{Candidates, Used};
+use kvkeep_eviction::{Candidates, Rank, Used};
 use kvkeep_protocol::{
     Level, TenantId, Time,
     limits::MAX_COPIES,
@@ -29,7 +29,10 @@ use super::{
 };
 use crate::{
     context::Context,
-    primary::room::loads::{DiskLoad, SATURATED},
+    primary::room::{
+        loads::{DiskLoad, SATURATED},
+        reservations::Reservation,
+    },
 };
 
 /// Of the copies that lookups name: 160,000 a second. Objects that are read often are sure to be among them.
@@ -47,7 +50,7 @@ const COVER_LASTS: Duration = Duration::from_secs(2);
 /// An extra makes way for one that promises this many times its hits.
 const BETTER: f32 = 2.0;
 /// That wears the drives, so for each byte of it this many must have been read.
-const READ_PER_REPLACED: u64 = 4;
+const READ_PER_REPLACED: u64 = 8;
 /// It takes a round, so it is done for this many objects at once.
 const REPLACED_AT_ONCE: usize = 8;
 /// Clients can make a ring of blocks.
@@ -119,10 +122,15 @@ impl Extras {
         }
     }
 
-    /// An object has been stored with one copy. That earns no extra, unless its disk must be covered soon.
-    pub fn saved(&mut self, cx: &Context, disk: NamespaceNumber, name: Name) {
-        if cx.catalog.namespace(disk).mounted.owner.is_none() {
-            self.candidates_of(cx, disk).pass_over(name);
+    /// A put has been stored. Most are never read, and so get an extra only if their disk must be covered soon.
+    pub fn saved(&mut self, cx: &Context, put: &Reservation) {
+        let (name, is_large) = (put.save.name(), put.footprint() >= cx.config.least_covered_bytes);
+        let disk = put.homes(cx.catalog).next().filter(|_| put.save.places.len() == 1);
+        if let Some(disk) = disk.filter(|&it| cx.catalog.namespace(it).mounted.owner.is_none()) {
+            match is_large.then(|| cx.ranking.view.worth_of_sequel(Rank(put.save.hint.rank))).flatten() {
+                Some(worth) => self.candidates_of(cx, disk).add(cx.now, name, || worth),
+                None => self.candidates_of(cx, disk).pass_over(name),
+            }
         }
     }
 
