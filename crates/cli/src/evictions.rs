@@ -36,7 +36,9 @@ impl Eviction {
         let (leaving, staying): (Vec<_>, Vec<_>) =
             disks().filter(|disk| begins(disk) || is_usable(disk)).partition(|disk| disk.draining || begins(disk));
         let used = |disks: &[&NamespaceStatus]| disks.iter().map(|disk| disk.used).sum::<u64>();
-        let (stored, room) = (used(&leaving) + used(&staying), staying.iter().map(|disk| disk.capacity).sum());
+        // Extra copies give way.
+        let stored = (used(&leaving) + used(&staying)).saturating_sub(status.extra_bytes);
+        let room = staying.iter().map(|disk| disk.capacity).sum();
         let most = if staying.is_empty() { 0 } else { disks().filter(begins).map(|disk| disk.used).sum() };
         Self { bytes: stored.saturating_sub(room).min(most), stored }
     }

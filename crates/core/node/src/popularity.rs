@@ -1,12 +1,12 @@
-//! Which of a disk's objects are read most, and which of those that were copied here are not read at all.
+//! Which of a disk's objects are read most.
 //!
 //! Only the node can tell. A lookup says neither which copy will be read, nor whether a local cache will serve it.
 
-use std::{collections::BTreeMap, mem};
+use std::mem;
 
 use kvkeep_protocol::{
     ExtentGeneration,
-    limits::{BULK_BYTES, HEARTBEAT, MAX_BATCH, UNREAD_AFTER},
+    limits::{BULK_BYTES, MAX_BATCH},
     mount::NodeMessage,
 };
 use rustc_hash::FxHashMap;
@@ -19,7 +19,6 @@ const KEPT: f32 = 0.96;
 const FORGOTTEN: f32 = 0.2;
 /// With this many objects counted, the less read half is forgotten.
 const MAX_COUNTED: usize = 8192;
-const UNREAD_BEATS: u64 = (UNREAD_AFTER.as_millis() / HEARTBEAT.as_millis()) as u64;
 
 #[derive(Default)]
 pub(crate) struct Popularity {
@@ -27,9 +26,6 @@ pub(crate) struct Popularity {
     /// Asked for since the last heartbeat, and between the two before.
     bytes: u64,
     bytes_last_beat: u64,
-    /// The copies that came from other nodes, with the heartbeat before each one's last read.
-    copied_in: BTreeMap<ExtentGeneration, u64>,
-    beat: u64,
 }
 
 impl Popularity {
@@ -40,25 +36,15 @@ impl Popularity {
         }
         *self.reads.entry(copy).or_default() += bytes as f32 / run_bytes as f32;
         self.bytes += bytes;
-        if let Some(last_read) = self.copied_in.get_mut(&copy) {
-            *last_read = self.beat;
-        }
     }
 
-    pub fn copied_in(&mut self, copy: ExtentGeneration) {
-        self.copied_in.insert(copy, self.beat);
-    }
-
-    /// Lets a heartbeat's time pass, and gives the copies that have now gone unread.
-    fn age(&mut self) -> Vec<ExtentGeneration> {
-        self.beat += 1;
+    /// Call it at each heartbeat.
+    pub fn age(&mut self) {
         self.bytes_last_beat = mem::take(&mut self.bytes);
         self.reads.retain(|_, reads| {
             *reads *= KEPT;
             *reads > FORGOTTEN
         });
-        let unread = self.copied_in.extract_if(.., |_, last_read| self.beat - *last_read > UNREAD_BEATS);
-        unread.map(|(copy, _)| copy).take(MAX_BATCH).collect()
     }
 
     fn most_read(&self, least_reads: f32) -> Vec<(ExtentGeneration, f32)> {
@@ -70,15 +56,6 @@ impl Popularity {
 }
 
 impl Node {
-    /// Call it at each heartbeat.
-    pub(crate) fn report_unread(&mut self) {
-        let unread = self.popularity.age().into_iter().filter_map(|copy| self.copies.get(copy));
-        let names: Vec<_> = unread.map(|held| (held.entry.tenant, held.entry.identity.key)).collect();
-        if !names.is_empty() {
-            self.send(NodeMessage::Unread(names));
-        }
-    }
-
     /// Names at least one object, if any has been read often enough.
     pub(crate) fn report_most_read(&mut self, percent: u8, least_reads: u16) {
         let most_bytes = self.popularity.bytes_last_beat / 100 * u64::from(percent);

@@ -114,7 +114,7 @@ impl Node {
             self.session.next_heartbeat = if on_the_beat > now { on_the_beat } else { now + HEARTBEAT };
             self.send(NodeMessage::Heartbeat(self.health(now), self.load));
             self.session.stop_at.into_iter().for_each(|_| self.send(NodeMessage::Stopping));
-            self.report_unread();
+            self.popularity.age();
             self.say_if_leaderless();
         }
         self.session.next_heartbeat
@@ -167,9 +167,6 @@ impl Node {
         self.session.copying -= 1;
         let (identity, grant) = (order.write.blocks.identity(0), &order.write.grant);
         let copy = CopyId { generation: grant.generation, object: identity.object };
-        if durable {
-            self.popularity.copied_in(grant.generation);
-        }
         self.send(NodeMessage::Copied { tenant: order.tenant, key: identity.key, copy, durable });
     }
 

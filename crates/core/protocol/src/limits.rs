@@ -52,8 +52,6 @@ pub const HEARTBEAT: Duration = Duration::from_millis(200);
 pub const SILENT_AFTER: Duration = Duration::from_millis(900);
 /// A namespace unheard for this long becomes dormant.
 pub const LEASE: Duration = Duration::from_secs(10);
-/// A copy that was made to take reads is given up when it has had none for this long.
-pub const UNREAD_AFTER: Duration = Duration::from_secs(10);
 /// A namespace dormant for this long is forgotten.
 pub const RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The longest that a reservation holds its key and range.

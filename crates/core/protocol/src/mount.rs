@@ -67,7 +67,7 @@ pub enum NodeMessage {
     },
     /// Answers a [`NodeOrder::NameMostRead`], with the most read first.
     MostRead(Vec<(TenantId, KeyDigest, u16)>),
-    /// These came here by a [`NodeOrder::Copy`], and nobody has read them for [`UNREAD_AFTER`](crate::limits::UNREAD_AFTER).
+    /// Only 0.5.0 sends or heeds it.
     Unread(Vec<(TenantId, KeyDigest)>),
     /// Answers a [`NodeOrder::Ping`], and so shows that every earlier order has been read.
     Pong(u64),

@@ -258,3 +258,39 @@ fn one_takes_the_place_of_a_forgotten_original_and_earns_its_own() {
     assert_eq!(read(&mut stage, 0..60), 60);
     assert_eq!((with_copies(&mut stage, CLIENT, 0..60, 2), extras(&stage)), (60, 60));
 }
+
+#[test]
+fn they_give_way_to_a_repair_and_to_a_drain() {
+    for drains in [false, true] {
+        let mut stage = nodes(8, |_| {});
+        put(&mut stage, CLIENT, 0..2200);
+        for key in 5000..5200 {
+            let twice = Reserve { copies: 2, ..stage.wanted(key, SIZE) };
+            stage.save(CLIENT, &twice);
+        }
+        read(&mut stage, 0..600);
+        stage.pass_ms(2000);
+        assert!(stage.master.status().used > 8 * DISK as u64 * footprint(SIZE) * 97 / 100);
+        if drains {
+            stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+        } else {
+            stage.set_beating(&[0.into()], false);
+        }
+        stage.pass_ms(20_000);
+        assert_eq!((with_copies(&mut stage, CLIENT, 5000..5200, 2), evicted(&stage)), (200, 0));
+        assert!(!drains || stage.namespace(0).objects == 0);
+    }
+}
+
+#[test]
+fn a_conversations_new_blocks_get_one_before_they_are_read() {
+    let mut stage = nodes(2, |_| {});
+    let copies_of_each_turn = (0..5).map(|turn| {
+        read(&mut stage, 0..4 * turn);
+        let blocks = stage.prompt(4 * turn..4 * turn + 4, 1, SIZE);
+        stage.offer(&blocks);
+        stage.pass_ms(100);
+        with_copies(&mut stage, CLIENT, 4 * turn..4 * turn + 4, 2)
+    });
+    assert_eq!(Vec::from_iter(copies_of_each_turn), [0, 0, 4, 4, 4]);
+}

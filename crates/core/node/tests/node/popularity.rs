@@ -1,6 +1,5 @@
-//! What a node says of the objects that it serves most, and of copies that nobody reads.
+//! What a node says of the objects that it serves most.
 
-use kvkeep_node::Effect;
 use kvkeep_protocol::{
     KeyDigest,
     mount::{NodeMessage, NodeOrder},
@@ -43,24 +42,4 @@ fn a_scan_of_small_objects_names_none() {
     let [small, large] = [(0, 4000), (1, 40_000)].map(|(block, size)| rig.put(block, size));
     [&small, &large].into_iter().for_each(|write| rig.get(write).unwrap());
     assert_eq!(most_read(&mut rig, 50, 0), [(large.blocks.keys[0], 1)]);
-}
-
-#[test]
-fn a_copy_from_another_node_is_reported_once_when_its_reads_stop() {
-    let mut rig = Rig::open(1 << 20);
-    rig.put(0, 1000);
-    let write = rig.grant(1, 1000);
-    let (blocks, grant) = (write.blocks.clone(), write.grant.clone());
-    rig.order(NodeOrder::Copy { tenant: TENANT, blocks, sources: Vec::new(), grant });
-    let [Effect::Copy(order)] = &rig.node.take_effects()[..] else { panic!() };
-    rig.write(&write).unwrap();
-    rig.node.finish_copy(order, true);
-    let unread_in = |rig: &mut Rig, seconds| {
-        (0..5 * seconds).for_each(|_| beat(rig));
-        Vec::from_iter(rig.sent().into_iter().filter(|message| matches!(message, NodeMessage::Unread(_))))
-    };
-    assert_eq!(unread_in(&mut rig, 8), []);
-    rig.get(&write).unwrap();
-    assert_eq!(unread_in(&mut rig, 8), []);
-    assert_eq!(unread_in(&mut rig, 30), [NodeMessage::Unread(vec![(TENANT, write.blocks.keys[0])])]);
 }

@@ -39,7 +39,8 @@ pub(super) struct Rebalancing {
 }
 
 fn free_bytes(catalog: &Catalog, disk: NamespaceNumber) -> u64 {
-    catalog.namespace(disk).mounted.disk.geometry.data.length.saturating_sub(catalog.namespace(disk).usage.bytes)
+    let held = catalog.namespace(disk).usage.bytes - catalog.extras_on(disk).bytes;
+    catalog.namespace(disk).mounted.disk.geometry.data.length.saturating_sub(held)
 }
 
 fn is_crowded(catalog: &Catalog, disk: NamespaceNumber) -> bool {

@@ -142,7 +142,7 @@ impl Evictions {
     }
 
     /// Drops the scope's extras until they free this much. Gives what is still missing.
-    pub(super) fn drop_extras(&mut self, cx: &mut Context, scope: Scope, missing: Amount) -> Amount {
+    pub fn drop_extras(&mut self, cx: &mut Context, scope: Scope, missing: Amount) -> Amount {
         self.drop_extras_below(cx, scope, missing, f32::INFINITY)
     }
 
