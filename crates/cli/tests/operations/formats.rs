@@ -49,6 +49,8 @@ fn open_fixture(name: &str) -> Site {
 
 fn open_stored(version: u8) -> Site {
     let mut site = plan_stored(&format!("version-{version}"));
+    // Its records are compared with those that were stored.
+    site.cluster.masters[0].argv.push("--extra-copies=0".into());
     // These files would know that they are copies.
     for file in site.cluster.nodes.iter().map(|node| &node.data).filter(|_| version >= 11) {
         let born = fs::metadata(file).unwrap().created().unwrap_or(UNIX_EPOCH).duration_since(UNIX_EPOCH).unwrap();

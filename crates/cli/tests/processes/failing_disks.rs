@@ -37,7 +37,7 @@ fn a_write_that_stops_short_is_a_miss_everywhere_and_its_space_comes_back() -> R
 
 #[test]
 fn puts_avoid_a_failing_disk_and_return_to_it_unaided() -> Result<()> {
-    let rig = Rig::new(2)?;
+    let rig = Rig::with(without_extras(spec(2)))?;
     let old = rig.put("old", 40, &[200 * KB])?;
     let load = Load::start(&rig)?;
     let disk = rig.disk_of(0)?.id;
@@ -63,7 +63,7 @@ fn puts_avoid_a_failing_disk_and_return_to_it_unaided() -> Result<()> {
 
 #[test]
 fn a_drive_that_fails_every_read_and_write_is_replaced_and_named_until_it_returns() -> Result<()> {
-    let rig = Rig::new(3)?;
+    let rig = Rig::with(without_extras(spec(3)))?;
     let (disk, file) = (rig.disk_of(0)?.id, &rig.nodes[0].data);
     let mut single = Vec::new();
     for number in 0.. {
@@ -105,7 +105,7 @@ fn a_drive_that_fails_every_read_and_write_is_replaced_and_named_until_it_return
 
 #[test]
 fn objects_that_cannot_be_read_are_hidden_and_named_until_they_return_or_are_replaced() -> Result<()> {
-    let rig = Rig::with(Spec { node_args: ["--ram-cache", "0"].map(Into::into).into(), ..spec(2) })?;
+    let rig = Rig::with(Spec { node_args: ["--ram-cache", "0"].map(Into::into).into(), ..without_extras(spec(2)) })?;
     let (disk, file) = (rig.disk_of(0)?.id, &rig.nodes[0].data);
     let put_there = |name| Ok::<_, anyhow::Error>(rig.split(&rig.put(name, 40, &[100 * KB])?, disk)?.0);
     let near = put_there("near")?;
@@ -134,7 +134,7 @@ fn objects_that_cannot_be_read_are_hidden_and_named_until_they_return_or_are_rep
 
 #[test]
 fn a_deleted_disk_is_named_takes_no_puts_and_can_be_drained() -> Result<()> {
-    let mut rig = Rig::new(2)?;
+    let mut rig = Rig::with(without_extras(spec(2)))?;
     let (disk, old) = (rig.disk_of(0)?.id, rig.put("old", 40, &[40 * KB])?);
     fs::remove_file(&rig.nodes[0].data)?;
     let new = rig.put("new", 40, &[40 * KB])?;
@@ -151,7 +151,7 @@ fn a_deleted_disk_is_named_takes_no_puts_and_can_be_drained() -> Result<()> {
 
 #[test]
 fn the_drain_of_a_deleted_disk_outlasts_its_reopening_after_each_handover() -> Result<()> {
-    let rig = Rig::with(Spec { node_args: vec!["--bandwidth=1MB".into()], ..spec(2) })?;
+    let rig = Rig::with(Spec { node_args: vec!["--bandwidth=1MB".into()], ..without_extras(spec(2)) })?;
     let (disk, objects) = (rig.disk_of(0)?.id, rig.put("old", 100, &[40 * KB])?);
     fs::remove_file(&rig.nodes[0].data)?;
     rig.wait_for("the disk to be named", |status| status.problems.iter().any(|it| it.message.contains("deleted")))?;

@@ -68,12 +68,12 @@ fn a_primarys_lifelines_close_when_it_is_killed_and_not_before() -> Result<()> {
 
 #[test]
 fn a_namespace_that_is_not_rebuilt_neither_allocates_nor_serves_while_others_do() -> Result<()> {
-    hold_a_namespace_in_quarantine(spec(2))
+    hold_a_namespace_in_quarantine(without_extras(spec(2)))
 }
 
 #[test]
 fn no_standby_names_a_quarantined_record() -> Result<()> {
-    hold_a_namespace_in_quarantine(crowded(spec(2)))
+    hold_a_namespace_in_quarantine(crowded(without_extras(spec(2))))
 }
 
 fn hold_a_namespace_in_quarantine(spec: Spec) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Saturated nodes shed what they serve most, and spare copies go again.
+//! Saturated nodes shed what they serve most.
 
 use std::{
     sync::atomic::{
@@ -109,13 +109,15 @@ fn an_object_that_saturates_its_node_gains_a_copy_and_gives_it_back() -> Result<
     let clients = clients(&rig, 6)?;
     let read = |reader: usize, _| hot.hits(&clients[reader]).map(|hits| assert_eq!(hits.len(), 1));
     beside(clients.len(), read, || rig.wait_for("a further copy", |status| status.totals.copied > 0))?;
-    assert_eq!(copies(&rig, &cold)?.len(), 1);
+    assert_eq!(rig.status()?.extra_copies, 1);
 
     let home = rig.nodes.iter().position(|node| node.address == first.address).unwrap();
     rig.nodes[home].kill();
     rig.all_hit(&hot)?;
     rig.revive()?;
 
+    // That leaves room for both objects, and for no extra.
+    rig.run(&["quota", "default", "5MB"]).succeeds();
     rig.wait_for("the copy to go", |status| status.namespaces.iter().map(|disk| disk.objects).sum::<u64>() == 2)?;
     rig.all_hit(&hot)?;
     rig.all_hit(&cold)?;

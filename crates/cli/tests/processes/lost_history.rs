@@ -98,7 +98,7 @@ impl Scene {
     }
 
     fn after(change: impl FnOnce(&Objects, &Client) -> Result<()>) -> Result<Self> {
-        let mut rig = Rig::with(as_shipped(3, 2))?;
+        let mut rig = Rig::with(without_extras(as_shipped(3, 2)))?;
         let client = rig.caching_client(TENANT)?;
         let old = rig.put("old", 40, &[100 * KB])?;
         (0..3).try_for_each(|_| old.hits(&client).map(|hits| assert_eq!(hits, old)))?;

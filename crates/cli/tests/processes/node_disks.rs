@@ -21,7 +21,7 @@ fn heals(rig: &Rig, lost: &Objects) -> Result<()> {
 
 #[test]
 fn a_dormant_disk_returns_warm_without_what_was_removed_or_replaced() -> Result<()> {
-    let mut rig = Rig::new(2)?;
+    let mut rig = Rig::with(without_extras(spec(2)))?;
     let disk = rig.disk_of(0)?.id;
     let put_there = |name| Ok::<_, anyhow::Error>(rig.split(&rig.put(name, 60, &SIZES)?, disk)?.0);
     let (kept, removed, replaced) = (put_there("kept")?, put_there("removed")?, put_there("replaced")?);
@@ -45,7 +45,7 @@ fn a_dormant_disk_returns_warm_without_what_was_removed_or_replaced() -> Result<
 
 #[test]
 fn a_forgotten_disk_brings_nothing_back() -> Result<()> {
-    let mut rig = Rig::new(2)?;
+    let mut rig = Rig::with(without_extras(spec(2)))?;
     let disk = rig.disk_of(0)?.id;
     let (there, elsewhere) = rig.split(&rig.put("old", 60, &SIZES)?, disk)?;
     let load = Load::start(&rig)?;
@@ -67,7 +67,7 @@ fn a_forgotten_disk_brings_nothing_back() -> Result<()> {
 
 #[test]
 fn a_disk_dormant_past_the_retention_is_forgotten() -> Result<()> {
-    let mut spec = spec(2);
+    let mut spec = without_extras(spec(2));
     spec.master_args.extend(["--retention", "4s"].map(Into::into));
     let mut rig = Rig::with(spec)?;
     let (there, elsewhere) = rig.split(&rig.put("old", 60, &SIZES)?, rig.disk_of(0)?.id)?;
@@ -80,7 +80,7 @@ fn a_disk_dormant_past_the_retention_is_forgotten() -> Result<()> {
 
 #[test]
 fn an_empty_disk_at_an_old_address_is_a_new_namespace() -> Result<()> {
-    let mut rig = Rig::new(2)?;
+    let mut rig = Rig::with(without_extras(spec(2)))?;
     let disk = rig.disk_of(0)?.id;
     let (there, elsewhere) = rig.split(&rig.put("old", 60, &SIZES)?, disk)?;
     let load = Load::start(&rig)?;
@@ -100,7 +100,7 @@ fn an_empty_disk_at_an_old_address_is_a_new_namespace() -> Result<()> {
 
 #[test]
 fn an_older_copy_loses_just_what_was_put_since() -> Result<()> {
-    let mut rig = Rig::new(2)?;
+    let mut rig = Rig::with(without_extras(spec(2)))?;
     let (disk, copy) = (rig.disk_of(0)?.id, rig.path("older.disk"));
     let (early, rewritten) = (rig.put("early", 60, &SIZES)?, rig.put("rewritten", 60, &SIZES)?);
     rig.nodes[0].save_copy(&copy)?;
@@ -124,7 +124,7 @@ fn an_older_copy_loses_just_what_was_put_since() -> Result<()> {
 
 #[test]
 fn what_an_older_copy_lacks_returns_with_the_original() -> Result<()> {
-    let mut rig = Rig::new(1)?;
+    let mut rig = Rig::with(without_extras(spec(1)))?;
     let (copy, original) = (rig.path("older.disk"), rig.path("original.disk"));
     let early = rig.put("early", 30, &SIZES)?;
     rig.nodes[0].save_copy(&copy)?;
@@ -157,7 +157,7 @@ fn what_an_older_copy_lacks_returns_with_the_original() -> Result<()> {
 
 /// One node with objects from before and after a copy of its disk was given to a second, which has not started.
 fn with_clone() -> Result<(Rig, Objects, Objects)> {
-    let mut rig = Rig::new(1)?;
+    let mut rig = Rig::with(without_extras(spec(1)))?;
     let early = rig.put("early", 60, &SIZES)?;
     let clone = rig.plan_node()?;
     rig.nodes[0].save_copy(&rig.nodes[clone].data)?;
@@ -246,7 +246,7 @@ fn a_clone_of_the_drive_takes_over_from_a_frozen_original_which_then_stays_out()
 
 #[test]
 fn a_disk_that_was_away_returns_whole_though_another_served_at_its_path() -> Result<()> {
-    let mut rig = Rig::new(2)?;
+    let mut rig = Rig::with(without_extras(spec(2)))?;
     let (stood_in_for, absent) = (rig.disk_of(0)?.id, rig.disk_of(1)?.id);
     let (objects, away) = (rig.put("old", 60, &SIZES)?, rig.path("away.disk"));
     rig.nodes.iter_mut().for_each(Process::kill);
@@ -346,7 +346,7 @@ fn a_drain_waits_for_a_put_that_is_under_way() -> Result<()> {
 
 #[test]
 fn a_copy_that_a_drain_has_moved_is_unavailable_and_no_miss_while_the_masters_pause() -> Result<()> {
-    let mut rig = Rig::new(2)?;
+    let mut rig = Rig::with(without_extras(spec(2)))?;
     let key = &rig.put("moved", 1, &[40 * KB])?.keys()[0];
     let (location, mut buffer) = (rig.locate(key)?, vec![0; 40 * KB]);
     let left = &location.copies[0];

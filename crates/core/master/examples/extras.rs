@@ -1,6 +1,8 @@
 //! Replays traffic through a real master with scripted nodes, with extra copies and without, and prints what they cost and cover.
 //!
 //!     cargo run --release -p kvkeep-master --example extras -- TRACE|mixed|agent|chat BLOCKS...
+//!
+//! With `reads` or `reads-without` it looks up 300,000 blocks a second for 20 s of the master's clock. Time both, and subtract.
 
 #[expect(dead_code, reason = "the stories use the rest")]
 #[path = "../tests/stories/stage.rs"]
@@ -77,17 +79,36 @@ fn replay(chains: &[Vec<u64>], blocks: u64, configure: fn(&mut Config)) -> (Coun
     (counts, stage.master.status())
 }
 
+/// Most prompts are read, so the primary always has extras to make and to replace.
+fn read_at_full_speed(configure: fn(&mut Config)) -> admin::ClusterStatus {
+    const PROMPTS: u64 = 25_000;
+    let mut stage = Stage::new(0, configure);
+    (0..10 * DISKS).for_each(|disk| stage.add_disk(disk.into(), 4000 * footprint(SIZE), 1 << 20));
+    let chain = |prompt: u64| Vec::from_iter(20 * prompt..20 * prompt + 20);
+    (0..PROMPTS).for_each(|prompt| save(&mut stage, &chain(prompt), 0));
+    for lookup in 0..300_000u64 {
+        let uneven = lookup.wrapping_mul(0x9e37_79b9_7f4a_7c15) % PROMPTS % (1 + lookup % PROMPTS);
+        load(&mut stage, &chain(uneven), &mut Counts::default());
+        stage.pass_ms(if lookup % 150 == 0 { 10 } else { 0 });
+    }
+    stage.master.status()
+}
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut args = std::env::args().skip(1);
+    let mut out = std::io::stdout();
     let generated = |kind| Generator::new(Shape { max_blocks: 64, ..Shape::new(kind, 1) }).take(12_000).collect();
     let requests = match args.next().ok_or("name a trace or a kind of traffic")?.as_str() {
         "mixed" => generated(Kind::Mixed),
         "agent" => generated(Kind::Agent),
         "chat" => generated(Kind::Chat),
+        "reads" => return Ok(writeln!(out, "{} copies", read_at_full_speed(|_| {}).totals.copied)?),
+        "reads-without" => {
+            return Ok(writeln!(out, "{} copies", read_at_full_speed(|it| it.extra_percent = 0).totals.copied)?);
+        }
         path => read_trace(Path::new(path), None)?,
     };
     let chains = Vec::from_iter(requests.into_iter().map(|it| it.blocks).filter(|it| !it.is_empty()));
-    let mut out = std::io::stdout();
     writeln!(out, "  blocks  hits kept  lost with a disk (without)  space  copies a put")?;
     for blocks in args {
         let blocks: u64 = blocks.parse()?;

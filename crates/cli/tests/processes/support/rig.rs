@@ -32,6 +32,12 @@ pub fn as_shipped(masters: usize, nodes: usize) -> Spec {
     Spec { masters, master_args: Vec::new(), ..spec(nodes) }
 }
 
+/// For a scene in which each object must lie only where it was put.
+pub fn without_extras(mut spec: Spec) -> Spec {
+    spec.master_args.push("--extra-copies=0".into());
+    spec
+}
+
 /// Has clients use the standbys, as those of a large cluster do.
 pub fn crowded(mut spec: Spec) -> Spec {
     spec.master_args.push("--direct-connections=0".into());

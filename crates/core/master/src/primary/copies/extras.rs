@@ -205,7 +205,9 @@ impl Copies {
 
     fn start_extras_of(&mut self, cx: &mut Context, parts: &mut Parts, disk: NamespaceNumber, list: &mut Candidates) {
         let is_covered = self.extras.covered.contains_key(&disk);
-        let has_time = parts.placement.loads.of(disk).reading < BUSY && self.jobs.queued(Queue::Repairs) == 0;
+        // They would take the room that they have just given up to a repair or a drain.
+        let must_wait = self.jobs.queued(Queue::Repairs) > 0 || self.jobs.has_postponed();
+        let has_time = parts.placement.loads.of(disk).reading < BUSY && !must_wait;
         let (reason, places) =
             if is_covered { (Reason::Cover(disk), COVERED_AT_ONCE) } else { (Reason::Read(disk), has_time.into()) };
         let worth = |cx: &Context, name| cx.catalog.copies(name).next().map_or(0.0, |it| cx.ranking.view.worth(it));
