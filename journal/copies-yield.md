@@ -26,4 +26,3 @@ The target's link carries only acknowledgements in the loads' direction, and its
 
 Four nodes with links of 1 Gbit/s served loads of 4 MiB at a quarter of their speed, and one was drained. The machine was very busy. The rules were not measured apart.
 
-@TABLE@

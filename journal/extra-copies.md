@@ -31,7 +31,6 @@ An extra never evicts. It takes free room, and the puts that follow win that bac
 `cargo run --release -p kvkeep-master --example extras -- TRAFFIC BLOCKS...` replays traffic through a real master with 16 scripted nodes, with extras and without.
 "Lost" is the part of the hits that one disk's absence would cut off, before anything is saved again. Copies take no time there. Each row is one run.
 
-@TABLE@
 
 ## Each change by itself
 

@@ -21,7 +21,7 @@ pub use kvkeep_protocol::admin::NamespaceState::{Dormant, Open, Quarantined};
 pub use kvkeep_protocol::limits::LEASE;
 pub use load::Load;
 pub use relay::{DataRelay, NarrowPath, Switchboard};
-pub use rig::{Rig, TENANT, as_shipped, crowded, spec};
+pub use rig::{Rig, TENANT, as_shipped, crowded, spec, without_extras};
 
 pub const KB: usize = 1000;
 pub const MB: usize = 1_000_000;
