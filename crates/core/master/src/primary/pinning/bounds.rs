@@ -2,7 +2,7 @@
 
 use std::{
     cell::OnceCell,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, hash_map::Entry},
     iter,
 };
 
@@ -16,7 +16,7 @@ use crate::primary::quotas::Quotas;
 const PART: u64 = 4;
 
 /// In the order that they are enforced, so that no tenant loses a pin to another's excess.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Bound {
     /// A quarter of its quota, and three quarters of the records and slots that the quota stands for. More nodes lower that
     /// part, so only the bytes end pins.
@@ -90,9 +90,34 @@ fn held_on(catalog: &Catalog, disk: NamespaceNumber) -> Room {
     Room::held(catalog.namespace(disk).usage.pinned).less(Room::held(catalog.pinned_extra_on(disk)))
 }
 
-/// What pinning one object counts against each bound.
+/// What pinning one object, or those of one request, counts against each bound. Each bound comes once, in no order.
 #[derive(Default)]
-pub(super) struct Charges(pub BTreeMap<Bound, Room>);
+pub(super) struct Charges(pub Vec<(Bound, Room)>);
+
+/// The sum of many [`Charges`].
+#[derive(Default)]
+pub(super) struct Account(FxHashMap<Bound, Room>);
+
+impl Account {
+    pub fn add(&mut self, more: &Charges) {
+        for &(bound, room) in &more.0 {
+            let sum = self.0.entry(bound).or_default();
+            *sum = sum.plus(room);
+        }
+    }
+
+    pub fn take(&mut self, less: &Charges) {
+        for &(bound, room) in &less.0 {
+            if let Entry::Occupied(mut sum) = self.0.entry(bound) {
+                _ = if sum.get().less(room) == Room::NONE { sum.remove() } else { sum.insert(sum.get().less(room)) };
+            }
+        }
+    }
+
+    pub fn under(&self, bound: Bound) -> Room {
+        self.0.get(&bound).copied().unwrap_or_default()
+    }
+}
 
 impl Charges {
     /// `homes` has the disk of each copy, or `None` for one that is yet to be placed on a node.
@@ -102,40 +127,44 @@ impl Charges {
         (bytes, blocks): (u64, u64),
         homes: impl Iterator<Item = Option<NamespaceNumber>>,
     ) -> Self {
-        let mut charges = Self::default();
+        let (mut charges, room) = (Self(Vec::with_capacity(8)), Room { bytes, records: 1 });
+        let (mut copies, mut on_nodes, mut in_service) = (0, 0, 0);
         for home in homes {
-            let on_disk: &[_] = match home.map(|number| (number, &catalog.namespace(number).mounted)) {
-                Some((number, disk)) if disk.owner.is_some() => &[Bound::LentDisk(number)],
-                Some((_, disk)) if disk.is_dormant() || disk.draining => &[Bound::TenantOnNodes(tenant), Bound::Nodes],
-                _ => &Bound::on_nodes(tenant),
-            };
-            for &bound in on_disk.iter().chain(&[Bound::Tenant(tenant), Bound::TenantRecords(tenant), Bound::Records]) {
-                let sum = charges.0.entry(bound).or_default();
-                *sum = sum.plus(Room { bytes, records: 1 });
+            copies += 1;
+            match home.map(|number| (number, &catalog.namespace(number).mounted)) {
+                Some((number, disk)) if disk.owner.is_some() => charges.charge(Bound::LentDisk(number), room),
+                Some((_, disk)) if disk.is_dormant() || disk.draining => on_nodes += 1,
+                _ => (on_nodes, in_service) = (on_nodes + 1, in_service + 1),
             }
         }
-        for bound in [Bound::TenantRecords(tenant), Bound::Records] {
-            charges.0.entry(bound).and_modify(|sum| sum.records += table_records(blocks));
+        let tables = table_records(blocks);
+        let shared = [
+            (Bound::Tenant(tenant), copies, 0),
+            (Bound::TenantRecords(tenant), copies, tables),
+            (Bound::TenantOnNodes(tenant), on_nodes, 0),
+            (Bound::Nodes, on_nodes, 0),
+            (Bound::NodesInService, in_service, 0),
+            (Bound::Records, copies, tables),
+        ];
+        for (bound, copies, records) in shared.into_iter().filter(|&(_, copies, _)| copies > 0) {
+            charges.0.push((bound, room.times(copies).plus(Room { bytes: 0, records })));
         }
         charges
     }
 
+    fn charge(&mut self, bound: Bound, room: Room) {
+        match self.0.iter_mut().find(|it| it.0 == bound) {
+            Some((_, sum)) => *sum = sum.plus(room),
+            None => self.0.push((bound, room)),
+        }
+    }
+
     pub fn add(&mut self, more: &Self) {
-        for (&bound, &room) in &more.0 {
-            let sum = self.0.entry(bound).or_default();
-            *sum = sum.plus(room);
-        }
+        more.0.iter().for_each(|&(bound, room)| self.charge(bound, room));
     }
 
-    pub fn take(&mut self, less: &Self) {
-        for (bound, &room) in &less.0 {
-            let left = self.0.remove(bound).unwrap_or_default().less(room);
-            self.0.extend((left != Room::NONE).then_some((*bound, left)));
-        }
-    }
-
-    pub fn under(&self, bound: Bound) -> Room {
-        self.0.get(&bound).copied().unwrap_or_default()
+    pub fn get(&self, bound: Bound) -> Option<Room> {
+        self.0.iter().find(|it| it.0 == bound).map(|it| it.1)
     }
 
     /// For an object that is to be kept, with so many bytes more on each of these disks.
@@ -146,7 +175,7 @@ impl Charges {
 
     /// For a save whose worker lends this disk.
     pub fn with_own_disk(mut self, own: Option<NamespaceNumber>) -> Self {
-        self.0.extend(own.and_then(|own| Some((Bound::OwnDisk(own), *self.0.get(&Bound::LentDisk(own))?))));
+        self.0.extend(own.and_then(|own| Some((Bound::OwnDisk(own), self.get(Bound::LentDisk(own))?))));
         self
     }
 
@@ -161,7 +190,7 @@ impl Charges {
 }
 
 /// The tenants whose quotas fit only with their lent disks. Each has what is pinned on those, and the rest of its quota.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Lenders(FxHashMap<TenantId, (Room, u64)>);
 
 impl Lenders {
@@ -186,13 +215,20 @@ impl Lenders {
 }
 
 /// The bounds as of one position in the log.
+#[derive(Clone)]
 pub(super) struct Bounds<'a> {
     catalog: &'a Catalog,
     max_records: u64,
-    lent_bytes: u64,
+    disks: Disks,
     /// These look at every tenant, and most requests never need them.
     all_quotas: OnceCell<u64>,
     lenders: OnceCell<Lenders>,
+}
+
+/// The disks' sizes, and what pins hold on them.
+#[derive(Clone, Copy)]
+pub(super) struct Disks {
+    lent_bytes: u64,
     nodes: Room,
     /// Those of them that have departed, and the pinned copies there that have no stand-in.
     departed: Room,
@@ -204,9 +240,9 @@ pub(super) struct Bounds<'a> {
     held_on_nodes: Room,
 }
 
-impl<'a> Bounds<'a> {
+impl Disks {
     /// It looks at every disk.
-    pub fn of(catalog: &'a Catalog, max_records: u64, departed_disks: &BTreeSet<NamespaceId>) -> Self {
+    pub fn of(catalog: &Catalog, departed_disks: &BTreeSet<NamespaceId>) -> Self {
         let [mut nodes, mut departed, mut awaited, mut in_service] = [Room::NONE; 4];
         let [mut held_on_lent, mut held_on_departed, mut held_in_service, mut held_away, mut extra] = [Room::NONE; 5];
         let mut lent_bytes = 0;
@@ -236,24 +272,21 @@ impl<'a> Bounds<'a> {
         let held_on_departed = held_on_departed.less(extra);
         // A copy that is missing will be made again on a node.
         let held_on_nodes = Room::held(catalog.pinned()).less(held_on_lent);
-        Self {
-            catalog,
-            max_records,
-            lent_bytes,
-            all_quotas: OnceCell::new(),
-            lenders: OnceCell::new(),
-            nodes,
-            departed,
-            held_on_departed,
-            awaited,
-            in_service,
-            held_in_service,
-            held_on_nodes,
-        }
+        Self { lent_bytes, nodes, departed, held_on_departed, awaited, in_service, held_in_service, held_on_nodes }
+    }
+}
+
+impl<'a> Bounds<'a> {
+    pub fn of(catalog: &'a Catalog, max_records: u64, departed_disks: &BTreeSet<NamespaceId>) -> Self {
+        Self::over(Disks::of(catalog, departed_disks), catalog, max_records)
+    }
+
+    pub fn over(disks: Disks, catalog: &'a Catalog, max_records: u64) -> Self {
+        Self { catalog, max_records, disks, all_quotas: OnceCell::new(), lenders: OnceCell::new() }
     }
 
     pub fn has_nodes(&self) -> bool {
-        self.in_service != Room::NONE
+        self.disks.in_service != Room::NONE
     }
 
     fn quota(&self, id: TenantId) -> Option<u64> {
@@ -267,9 +300,9 @@ impl<'a> Bounds<'a> {
     }
 
     fn as_lender(&self, id: TenantId) -> Option<(Room, u64)> {
-        let may_lend = self.lent_bytes > 0 || self.catalog.has_forgotten_disks_of(id);
-        self.quota(id).filter(|_| may_lend && self.has_nodes() && self.all_quotas() > self.nodes.bytes)?;
-        self.lenders.get_or_init(|| Lenders::of(self.catalog, self.nodes.bytes)).0.get(&id).copied()
+        let may_lend = self.disks.lent_bytes > 0 || self.catalog.has_forgotten_disks_of(id);
+        self.quota(id).filter(|_| may_lend && self.has_nodes() && self.all_quotas() > self.disks.nodes.bytes)?;
+        self.lenders.get_or_init(|| Lenders::of(self.catalog, self.disks.nodes.bytes)).0.get(&id).copied()
     }
 
     /// Of so many records, if a quota of `whole` stands for them all.
@@ -285,22 +318,22 @@ impl<'a> Bounds<'a> {
             }
             Bound::Tenant(id) => Room::held(self.catalog.pins().held_by(id)),
             Bound::OwnDisk(number) | Bound::LentDisk(number) | Bound::NodeDisk(number) => held_on(self.catalog, number),
-            Bound::Nodes => self.held_on_nodes,
-            Bound::NodesInService => self.held_in_service,
+            Bound::Nodes => self.disks.held_on_nodes,
+            Bound::NodesInService => self.disks.held_in_service,
             Bound::TenantRecords(id) => Room::with_tables(self.catalog.pins().held_by(id)),
             Bound::Records => Room::with_tables(self.catalog.pinned()),
         }
     }
 
     fn most(&self, bound: Bound) -> Room {
-        let left = self.nodes.less(self.departed);
+        let left = self.disks.nodes.less(self.disks.departed);
         let (bytes, records) = match bound {
             Bound::Tenant(id) => (
                 self.quota(id).map_or(u64::MAX, |quota| quota / PART),
                 self.share(id, self.max_records.min(left.records), || left.bytes),
             ),
             Bound::TenantRecords(id) => {
-                let whole = || match self.lent_bytes {
+                let whole = || match self.disks.lent_bytes {
                     0 => left.bytes,
                     lent => self.all_quotas().clamp(left.bytes, left.bytes + lent),
                 };
@@ -315,10 +348,10 @@ impl<'a> Bounds<'a> {
                 (most_of(size.bytes), size.records)
             }
             // With no node, a missing copy is made again on a lent disk.
-            Bound::Nodes if self.nodes == Room::NONE => (u64::MAX, u64::MAX),
+            Bound::Nodes if self.disks.nodes == Room::NONE => (u64::MAX, u64::MAX),
             Bound::NodesInService if !self.has_nodes() => (u64::MAX, u64::MAX),
-            Bound::Nodes => (self.nodes.bytes / PART, u64::MAX),
-            Bound::NodesInService => (most_of(self.in_service.bytes), self.in_service.records),
+            Bound::Nodes => (self.disks.nodes.bytes / PART, u64::MAX),
+            Bound::NodesInService => (most_of(self.disks.in_service.bytes), self.disks.in_service.records),
             Bound::Records => (u64::MAX, self.max_records),
         };
         Room { bytes, records: most_of(records) }
@@ -329,21 +362,21 @@ impl<'a> Bounds<'a> {
         held.less(self.most(bound)) == Room::NONE
             && (bound != Bound::Nodes
                 || !self.has_nodes()
-                || held.less(self.held_on_departed).bytes <= self.most_on_nodes_left())
+                || held.less(self.disks.held_on_departed).bytes <= self.most_on_nodes_left())
     }
 
     fn most_on_nodes_left(&self) -> u64 {
-        self.nodes.less(self.departed).bytes / PART
+        self.disks.nodes.less(self.disks.departed).bytes / PART
     }
 
     /// Whether pins have more than their part of the nodes in service, and the rest of those could hold so many bytes.
     pub fn are_owed(&self, bytes: u64) -> bool {
-        !self.has_room(Bound::NodesInService, Room::NONE) && bytes <= self.in_service.bytes / PART
+        !self.has_room(Bound::NodesInService, Room::NONE) && bytes <= self.disks.in_service.bytes / PART
     }
 
     /// As if the dormant disks that may return had done so.
     pub fn awaiting_disks(self) -> Self {
-        Self { in_service: self.in_service.plus(self.awaited), ..self }
+        Self { disks: Disks { in_service: self.disks.in_service.plus(self.disks.awaited), ..self.disks }, ..self }
     }
 
     /// The most bytes that each tenant's pins could hold, if no other had any.
