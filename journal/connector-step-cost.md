@@ -19,7 +19,15 @@ With SmolLM2-135M, 16 samples now load 1,024 tokens and 23.6 MB, on one rank and
 
 `tests/engines/bench_steps.py` runs 128 requests through 64 narrow layers, with one save in each step, and takes each call's CPU on its own thread. A chunk has 1 MiB, the least that the CPU's kernels allow.
 
-@@TABLE
+| Milliseconds of CPU, at a load average of 80 to 150 | Before (three runs) | After (five runs) |
+|---|---|---|
+| The connector's calls in a step, median | 1.52 to 1.59 | 0.57 to 0.64 |
+| Its wrappers of `allocate_slots` (two runs before) | 0.56 to 0.59 | 0.09 to 0.14 |
+| A save's NaN scan and canary | 3.0 to 3.3 | 0.54 to 0.55 |
+| The same in the study's script, whose tensors are tiny (one run) | 1.70, in 333 calls to torch | 0.085, in 3 |
+
+The old and new runs were interleaved, and some ran side by side. **The aim was 0.4 ms for each, and the step misses it.** So do the checks here, where half of their time is the reading of that MiB. No idle machine has run this.
+With eight heads a save has eight parts, and the canary is read after each: 0.4 to 0.47 ms, beside 0.7 ms for scanning 4 MiB.
 
 **Guessed wrongly: that the study had counted everything.** vLLM calls `allocate_slots` for each running request, and three of our wrappers sat on it. They took 0.59 ms a step. One plain wrapper now passes running requests straight on.
 
@@ -48,10 +56,3 @@ It was not built. A request that ends in between would need its save planned out
 ## The streaming load
 
 A staged load of 20 batches made 21 lookups, and now makes one (`test_pages.py` counts them). Its time was not measured, as only a GPU takes that path.
-
-## Bugs at run time
-
-The worker's bookkeeping had no guard. Guarding each method would leave requests parked for ever, so `GuardedWorker` keeps its own list of what the worker owes, and reports all of it as failed.
-
-`tests/engines/survey_bugs.py` makes each function that a running connector calls raise, one to an engine. Of 346, 306 left every answer right, and none gave a wrong one. It found one endless loop, in which a load that could not be planned was asked for again.
-The other 39 are the guards themselves, the methods that only pass vLLM's calls on, and the few that keep transfers and their blocks in step. They have no fallback that is simpler than they are, and the script lists them.

@@ -83,3 +83,8 @@ So did a server with two data-parallel replicas and one without. SGLang's replic
 
 **Not checked:** any of this on a GPU. A module that keeps a process's own value in a plain attribute would stop sharing there.
 `KVKEEP_EXPLAIN_KEYS` shows it, and the cure is one name in `harmless.py`.
+
+## Settings that split the keys
+
+Of the 17 that the study found, ten no longer do: two load formats, a KV cache's type that is the model's own, and seven variables. A load format counts as the default only if the folder leaves the loaders no choice of files, since `auto` prefers Mistral's files and Run:ai's streamer reads no index.
+`--enforce-eager` still splits them. It changes kernels, and one of the CPU's is known to be wrong.

@@ -35,3 +35,15 @@ digest to routers would have made each of them know kvkeep. The plug-in translat
 
 Not done: prefetched blocks are not announced in KV events until a request has used them, since vLLM makes block hashes only
 for requests. vLLM has no HTTP field for `kv_hints`.
+
+## Bugs at run time
+
+The worker's bookkeeping had no guard. Guarding each method would leave requests parked for ever, so `GuardedWorker` keeps its own list of what the worker owes, and reports all of it as failed.
+
+`tests/engines/survey_bugs.py` makes each function that a running connector calls raise, one to an engine. Of 346, 306 left every answer right, and none gave a wrong one. It found one endless loop, in which a load that could not be planned was asked for again.
+The other 39 are the guards themselves, the methods that only pass vLLM's calls on, and the few that keep transfers and their blocks in step. They have no fallback that is simpler than they are, and the script lists them.
+
+## Saying so
+
+Only the log said that a server had no cache. The gauge `kvkeep_state` has a fixed list of reasons, so that an alert can name them. The key space is not a label, as each weight update would add a series, and the masters already list those.
+A stand-in under an untested release sets it in the API server, with no help from the engine. A connector that failed at its start asks for one step, since vLLM carries statistics only in a step's output. So an idle server shows the end of an outage late.

@@ -1,4 +1,4 @@
-# Sharing across tensor parallelism and groups, in the engines
+# Sharing across tensor parallelism
 
 ## The problem
 
@@ -13,7 +13,7 @@ llm-d prefills on one GPU and decodes on four, and the two shared nothing: an ob
 | **Up to eight parts** | Chosen. One, two, four and eight ranks share. A model of three heads has three parts, and other numbers of ranks get keys of their own |
 
 **The cost.** With eight heads on one rank and 4 MiB a chunk, a save took 7.7 ms of its thread's CPU in parts, and 3.5 ms whole. The engine's step took 0.58 and 0.66 ms, since one thread saves all the parts (one run each, load average 110).
-The masters hold as many blocks as for a server of eight ranks. We made it the default all the same: a fleet that misses has no sign of why, whereas this cost is off the engine's thread. `share_across_tp` turns it off, and keeps the keys of 0.5.0.
+The masters hold as many blocks as for a server of eight ranks. We made it the default all the same: a fleet that misses has no sign of why, whereas this cost is off the engine's thread. `share_across_tp` turns it off.
 
 A part is trusted to be certain heads only if the attention layer's own `QKVParallelLinear` says so, and its backend is one of four that keep a head's bytes at its index (read in vLLM 0.36; only the CPU's has run).
 Quantised models are left out, since scales may be chosen for each rank, and no CPU can test that with several ranks.
@@ -49,24 +49,8 @@ SmolLM2-135M in bfloat16, eight prompts of 1,040 tokens, 16 tokens each, between
 
 So a hit across parallelism is not as near as the engine's own cache. It is about as near as the other server's own answer. In 32 bits the tests hold it within 0.001 (0.002 in SGLang), and swapped heads fail them.
 
-@@SURVEY
+Small random models were tried once each between one rank and two, in both directions, on a cache of two groups. All hit, with differences of up to 0.034 in bfloat16 and under 0.0001 in 32 bits.
+In vLLM 0.32 they were Llama with LoRA, with 16 heads and with EAGLE, Qwen3-MoE, gpt-oss, DeepSeek V3, Mistral, LLaVA and Qwen2.5-VL (text prompts only). In SGLang 1.0.2 they were Gemma 3, Qwen3-MoE and DeepSeek V3.
 
-## Groups
-
-vLLM's scheduler chooses once for a request, by its first chain, and names the group in each load and save. Each group has outages of its own. A prefill's marker goes to both the source and the target, since a decode server may choose either during a move.
-
-SGLang's ranks can't talk within a call, and are given only a prompt's new pages.
-
-| Option | Verdict |
-|---|---|
-| A hash of each key, or of the first | The study of groups lost up to 40% of the hits to the one, and put one system prompt's traffic in one group by the other |
-| Follow the longest match, and never move | Ranks agree, but all conversations behind one system prompt stay in one group |
-| Move by having SGLang offer the prompt again | It needs SGLang 1.0's agreement on failed saves, and a copy on the host |
-| **Choose by the first rank's keys, and copy one's own earlier pages** | Chosen. A late rank follows an early one, and the same copy mends a disagreement at the next save |
-
-Ranks can still disagree for one save, if a group answers only some of them. That costs a miss. A stage can't compute another's keys, so pipeline stages choose apart.
-
-## Settings that split the keys
-
-Of the 17 that the study found, ten no longer do: two load formats, a KV cache's type that is the model's own, and seven variables. A load format counts as the default only if the folder leaves the loaders no choice of files, since `auto` prefers Mistral's files and Run:ai's streamer reads no index.
-`--enforce-eager` still splits them. It changes kernels, and one of the CPU's is known to be wrong.
+Two missed at first, with the gauge saying that they shared. A lone vLLM worker runs in the scheduler's process, and had written `draft_vocab_size` into EAGLE's configuration. SGLang had a switch that is on only with several ranks.
+A server can't see such a difference by itself, so the masters' list of key spaces is what shows one.

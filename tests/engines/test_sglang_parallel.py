@@ -1,16 +1,11 @@
 """Whole SGLang servers of one rank and of two share state, on a cache of two groups."""
 
 import itertools
-import json
-import subprocess
-from pathlib import Path
 
 import pytest
 import torch
 from harness import PATIENT, Cluster, tiny_model, tokens, wait_for
 from sglang_harness import HIT, LENGTH, PAGE, Sglang, running
-
-from kvkeep._local_cluster import KVKEEP
 
 #: The model has four KV heads, and so each page four parts.
 PAGES = LENGTH // PAGE * 4
@@ -34,9 +29,8 @@ def servers(cluster):
 
 
 def blocks_by_group(cluster):
-    lines = [line for line in Path(cluster.masters).read_text().splitlines() if line and not line.startswith("#")]
-    dumps = (subprocess.check_output([KVKEEP, "dump", "--masters", line]) for line in lines)
-    return [sum(json.loads(extent)["blocks"] for extent in dump.splitlines()) for dump in dumps]
+    extents = cluster.extents()
+    return [sum(extent["blocks"] for extent in extents if extent["group"] == group) for group in (0, 1)]
 
 
 def test_each_hits_what_the_other_saved(servers, cluster):

@@ -4,7 +4,7 @@ import ctypes
 
 import pytest
 import torch
-from harness import tokens
+from harness import PARTS, tokens
 from test_vllm_requests import Engine, models, prompt_of
 from vllm.model_executor.layers.attention import Attention
 from vllm.v1.worker.utils import KVBlockZeroer
@@ -67,7 +67,7 @@ def test_a_ring_buffer_is_left_out(tmp_path, cluster, options, monkeypatch):
         engine.ask([5, 6])
         before = cluster.objects()
         score, _ = engine.ask(prompt := prompt_of(3))
-        assert len(cluster.objects() - before) == 3
+        assert len(cluster.objects() - before) == PARTS * 3
         scramble(engine)
         assert engine.ask(prompt) == (score.expected, 3)
     finally:
