@@ -14,7 +14,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 _DEFINITION = re.compile(r"(?:def|class) (\w+)|(\w+)(?::[^=\n]+)? = |^ +(\w+): ", re.M)
-_WRAPPERS = ("intercept", "wrap", "self._wrap", "find_caller")
+_WRAPPERS = ("intercept", "wrap", "self._wrap", "watch", "self.watch", "self._tracker.watch", "find_caller")
 
 
 def check_places(engine: str) -> tuple[int, list[str]]:
