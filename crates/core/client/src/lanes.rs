@@ -33,6 +33,8 @@ pub(crate) struct Lanes {
     /// The width that trials have earned, and the most bytes a second that a sample at that width has shown.
     earned: usize,
     best: f64,
+    /// The samples in a row whose bytes one of those lanes could have carried.
+    light_samples: u32,
     most: usize,
     stage: Stage,
     pause: u32,
@@ -45,7 +47,7 @@ impl Lanes {
     pub fn new(most: usize) -> Self {
         let (stage, counted_to, sample) =
             (Stage::Watching { samples_left: FIRST_PAUSE }, Time::default(), Default::default());
-        Self { earned: 1, best: 0.0, most, stage, pause: FIRST_PAUSE, running: 0, counted_to, sample }
+        Self { earned: 1, best: 0.0, light_samples: 0, most, stage, pause: FIRST_PAUSE, running: 0, counted_to, sample }
     }
 
     /// The least that each node's session should have.
@@ -78,7 +80,11 @@ impl Lanes {
         match self.stage {
             Stage::Watching { samples_left } => {
                 self.best = self.best.max(rate);
-                if samples_left > 1 {
+                let is_light = self.earned > 1 && rate * self.earned as f64 <= self.best;
+                self.light_samples = if is_light { self.light_samples + 1 } else { 0 };
+                if self.light_samples >= FIRST_PAUSE {
+                    self.forget()
+                } else if samples_left > 1 {
                     Stage::Watching { samples_left: samples_left - 1 }
                 } else if rate >= NEAR_BEST * self.best && self.earned < self.most {
                     probe::reached("client: tried more lanes");
@@ -101,10 +107,11 @@ impl Lanes {
     fn pause(&mut self) -> Stage {
         let samples_left = self.pause;
         self.pause *= 4;
-        if samples_left > LONGEST_PAUSE {
-            (self.earned, self.best, self.pause) = (1, 0.0, FIRST_PAUSE);
-            return Stage::Watching { samples_left: FIRST_PAUSE };
-        }
-        Stage::Watching { samples_left }
+        if samples_left > LONGEST_PAUSE { self.forget() } else { Stage::Watching { samples_left } }
+    }
+
+    fn forget(&mut self) -> Stage {
+        (self.earned, self.best, self.light_samples, self.pause) = (1, 0.0, 0, FIRST_PAUSE);
+        Stage::Watching { samples_left: FIRST_PAUSE }
     }
 }

@@ -43,3 +43,10 @@ fn lanes_that_no_longer_help_are_given_up() {
     assert!(share_at(&widths(stage, 600, |_, width| (30 * width).min(100))[100..], 4) > 0.8);
     assert!(share_at(&widths(stage, 4000, |_, _| 100)[3000..], 1) > 0.9);
 }
+
+#[test]
+fn lanes_are_given_up_soon_when_the_link_slows_to_what_one_carries() {
+    let stage = &mut Stage::new();
+    assert!(share_at(&widths(stage, 600, |_, width| (80 * width).min(250))[300..], 4) > 0.8);
+    assert!(share_at(&widths(stage, 300, |_, _| 50)[50..], 1) > 0.75);
+}
