@@ -12,8 +12,6 @@ use kvkeep_protocol::{KeyDigest, KeyedHash, Time};
 const MOST_LISTED: usize = 1024;
 /// After this long an object's worth is asked for again. The policy has heard of its read by then.
 const FRESH_FOR: Duration = Duration::from_secs(1);
-/// Bounds the work of one choice.
-const MOST_ASKED_AGAIN: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct Candidate {
@@ -67,21 +65,18 @@ impl Candidates {
 
     /// The most promising, and among equals the first, which is nearest to its prompt's head.
     pub fn take_best(&mut self, now: Time, with_passed_over: bool, worth: impl Fn(Name) -> f32) -> Option<Candidate> {
-        for _ in 0..MOST_ASKED_AGAIN {
-            let Some(best) = self.best().map(|at| &mut self.waiting[at]).filter(|it| now >= it.judged + FRESH_FOR)
-            else {
-                break;
-            };
-            (best.worth, best.judged) = (worth(best.name), now);
+        let judge = |name| Candidate { name, worth: worth(name), judged: now };
+        let afresh = |it: Candidate| if now < it.judged + FRESH_FOR { it } else { judge(it.name) };
+        let Some(mut best) = self.best() else {
+            return self.passed_over.pop_back_if(|_| with_passed_over).map(judge);
+        };
+        // One that has lost half of its worth while it waited lets another go first.
+        let before = self.waiting[best].worth;
+        self.waiting[best] = afresh(self.waiting[best]);
+        if self.waiting[best].worth < before / 2.0 {
+            best = self.best()?;
         }
-        match self.best() {
-            Some(at) => self.remove(at),
-            None => self.passed_over.pop_back_if(|_| with_passed_over).map(|name| Candidate {
-                name,
-                worth: worth(name),
-                judged: now,
-            }),
-        }
+        self.remove(best).map(afresh)
     }
 
     fn best(&self) -> Option<usize> {

@@ -202,6 +202,10 @@ impl Copies {
         evictions: &mut Evictions,
         removal @ Removal { record, survivor, .. }: &Removal,
     ) {
+        let disk = catalog.get_namespace(removal.namespace);
+        if removal.was_extra && disk.is_some_and(|it| it.mounted.is_in_service()) {
+            self.extras.dropped(record.footprint());
+        }
         if record.copies_asked() > 1 {
             let name = Name { tenant: catalog.tenant(record.tenant).id, key: record.key };
             let is_short =

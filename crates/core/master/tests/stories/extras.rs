@@ -174,12 +174,13 @@ fn past_the_headroom_they_outlast_no_other_tenants_object() {
         churn(&mut stage, 0..300, &[1, 2, 3]);
         probe::set_broken(broken);
         for first in (0..3000).step_by(20) {
-            put(&mut stage, OTHER, first..first + 20);
             read(&mut stage, 5700..6000);
+            put(&mut stage, OTHER, first..first + 20);
         }
         extras(&stage)
     };
-    assert!((1..=4 * DISK * 4 / 100).contains(&held_beside_a_flood(&[])));
+    let held = held_beside_a_flood(&[]);
+    assert!((1..=4 * DISK * 4 / 100).contains(&held), "{held}");
     assert!(held_beside_a_flood(&[Guard::ExtrasSpareOtherTenants]) > 4 * DISK / 10);
 }
 

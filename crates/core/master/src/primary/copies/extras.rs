@@ -49,7 +49,7 @@ const COVERED_AT_ONCE: usize = 4;
 const COVER_LASTS: Duration = Duration::from_secs(2);
 /// An extra makes way for one that promises this many times its hits.
 const BETTER: f32 = 2.0;
-/// That wears the drives, so for each byte of it this many must have been read.
+/// Making extras again wears the drives. So for each byte that is dropped, for any cause, this many must be read.
 const READ_PER_REPLACED: u64 = 8;
 /// It takes a round, so it is done for this many objects at once.
 const REPLACED_AT_ONCE: usize = 8;
@@ -71,8 +71,8 @@ pub(in crate::primary) struct Extras {
     drained: BTreeSet<Name>,
     looks_left: usize,
     tries_left: usize,
-    /// The bytes of extras that may still make way for better ones.
-    replaceable: u64,
+    /// The bytes of extras that may still be dropped. Below zero, reads earn no new ones.
+    replaceable: i64,
     /// The most bytes of extras on the nodes, and with the lent disks.
     pub most_bytes: [u64; 2],
 }
@@ -97,7 +97,7 @@ impl Extras {
     pub fn read(&mut self, cx: &Context, tenant: TenantId, chain: &[Used]) {
         let objects = || chain.chunk_by(|a, b| a.key == b.key);
         let bytes: u64 = objects().map(|copies| u64::from(copies[0].size)).sum();
-        self.replaceable = (self.replaceable + bytes / READ_PER_REPLACED).min(self.most_bytes[1]);
+        self.replaceable = (self.replaceable + (bytes / READ_PER_REPLACED) as i64).min(self.most_bytes[1] as i64);
         // A copy costs the same messages however small it is.
         if bytes < cx.config.least_covered_bytes || self.most_bytes[0] == 0 {
             return;
@@ -145,6 +145,11 @@ impl Extras {
     /// The object gets another once its copies have left the draining disks.
     pub(super) fn renew(&mut self, name: Name) {
         self.drained.extend((self.drained.len() < TRIES_PER_ROUND).then_some(name));
+    }
+
+    /// An extra has gone. Many go at once when a cache fills or is purged, and that debt is soon forgiven.
+    pub(super) fn dropped(&mut self, bytes: u64) {
+        self.replaceable = (self.replaceable - bytes as i64).max(-((self.most_bytes[1] / 20) as i64));
     }
 
     /// One of the disk's copies has ended.
@@ -207,7 +212,7 @@ impl Copies {
         let is_covered = self.extras.covered.contains_key(&disk);
         // They would take the room that they have just given up to a repair or a drain.
         let must_wait = self.jobs.queued(Queue::Repairs) > 0 || self.jobs.has_postponed();
-        let has_time = parts.placement.loads.of(disk).reading < BUSY && !must_wait;
+        let has_time = parts.placement.loads.of(disk).reading < BUSY && !must_wait && self.extras.replaceable >= 0;
         let (reason, places) =
             if is_covered { (Reason::Cover(disk), COVERED_AT_ONCE) } else { (Reason::Read(disk), has_time.into()) };
         let worth = |cx: &Context, name| cx.catalog.copies(name).next().map_or(0.0, |it| cx.ranking.view.worth(it));
@@ -288,11 +293,15 @@ impl Copies {
                 self.order(cx, parts, Plan::new(name, reason, found.sources, room));
                 Outcome::Ordered
             }
-            Err(NoRoomForExtra::BesideExtras(scope)) if self.extras.replaceable >= record.footprint() => {
+            Err(NoRoomForExtra::BesideExtras(scope))
+                if self.extras.replaceable >= (record.footprint() * batch as u64) as i64 =>
+            {
                 let wanted = Amount { bytes: record.footprint() * batch as u64, extents: 0 };
-                let dropped = wanted.less(parts.evictions.drop_extras_below(cx, scope, wanted, worth / BETTER));
-                self.extras.replaceable = self.extras.replaceable.saturating_sub(dropped.bytes);
-                if dropped == Amount::NONE { Outcome::NoRoom } else { Outcome::RoomIsComing }
+                if parts.evictions.drop_extras_below(cx, scope, wanted, worth / BETTER) == wanted {
+                    Outcome::NoRoom
+                } else {
+                    Outcome::RoomIsComing
+                }
             }
             _ => Outcome::NoRoom,
         }
