@@ -19,11 +19,11 @@ With SmolLM2-135M, 16 samples now load 1,024 tokens and 23.6 MB, on one rank and
 
 `tests/engines/bench_steps.py` runs 128 requests through 64 narrow layers, with one save in each step, and takes each call's CPU on its own thread. A chunk has 1 MiB, the least that the CPU's kernels allow.
 
-| Milliseconds of CPU, at a load average of 80 to 150 | Before (three runs) | After (five runs) |
+| Milliseconds of CPU, at a load average of 80 to 150 | Before (three runs) | After (eight runs) |
 |---|---|---|
-| The connector's calls in a step, median | 1.52 to 1.59 | 0.57 to 0.64 |
-| Its wrappers of `allocate_slots` (two runs before) | 0.56 to 0.59 | 0.09 to 0.14 |
-| A save's NaN scan and canary | 3.0 to 3.3 | 0.54 to 0.55 |
+| The connector's calls in a step, median | 1.52 to 1.59 | 0.55 to 0.64 |
+| Its wrappers of `allocate_slots` (two runs before) | 0.56 to 0.59 | 0.09 to 0.18 |
+| A save's NaN scan and canary | 3.0 to 3.3 | 0.51 to 0.73 |
 | The same in the study's script, whose tensors are tiny (one run) | 1.70, in 333 calls to torch | 0.085, in 3 |
 
 The old and new runs were interleaved, and some ran side by side. **The aim was 0.4 ms for each, and the step misses it.** So do the checks here, where half of their time is the reading of that MiB. No idle machine has run this.
