@@ -18,7 +18,7 @@ mod upgrade;
 use std::{
     cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -33,7 +33,7 @@ use rustc_hash::FxHashSet;
 
 pub(crate) use self::keeping::{copy_awaits_keeps, keep_limits};
 use self::{
-    bounds::{Bound, Bounds, Charges, Room},
+    bounds::{Account, Bound, Bounds, Charges, Disks, Room},
     expected::ExpectedKeeps,
     keeping::Keeps,
     upgrade::Upgrade,
@@ -65,7 +65,7 @@ pub(super) struct Pins {
     /// The room on the nodes of each kept object that is moving there.
     moving: BTreeMap<Name, Charges>,
     /// What all of those will hold.
-    promised: Charges,
+    promised: Account,
     unproposed: Vec<(Name, Command)>,
     in_log: Barriers<Vec<Name>>,
     /// The pins whose ends are in the log, in order of name.
@@ -78,9 +78,16 @@ pub(super) struct Pins {
     upgrade: Upgrade,
     keeps: Keeps,
     expected: ExpectedKeeps,
-    /// The disks that had departed in this second, if any node's disk was dormant.
-    departed: Arc<BTreeSet<NamespaceId>>,
+    census: Arc<Census>,
     departed_unix_s: u32,
+}
+
+#[derive(Default)]
+struct Census {
+    /// The disks that had departed in this second, if any node's disk was dormant.
+    departed: BTreeSet<NamespaceId>,
+    /// As of so many applied commands.
+    disks: Mutex<Option<(u64, Disks)>>,
 }
 
 struct Promise {
@@ -160,10 +167,19 @@ fn in_order(
 }
 
 impl Pins {
-    /// It looks at every disk, and most requests never need it.
+    pub fn new(hash_seed: u64) -> Self {
+        Self { keeps: Keeps::new(hash_seed), expected: ExpectedKeeps::new(hash_seed), ..Self::default() }
+    }
+
+    /// Most requests never need them. The first that does looks at every disk, for all until the log next changes anything.
     fn bounds<'a>(&self, cx: &Context<'a>) -> LazyCell<Bounds<'a>, impl FnOnce() -> Bounds<'a> + use<'a>> {
-        let (catalog, max_records, departed) = (cx.catalog, cx.config.max_records, self.departed.clone());
-        LazyCell::new(move || Bounds::of(catalog, max_records, &departed))
+        let (catalog, max_records, census) = (cx.catalog, cx.config.max_records, self.census.clone());
+        LazyCell::new(move || {
+            let mut known = census.disks.lock().expect("only one thread has it");
+            known.take_if(|(applied, _)| *applied != catalog.commands_applied());
+            let count = || (catalog.commands_applied(), Disks::of(catalog, &census.departed));
+            Bounds::over(known.get_or_insert_with(count).1, catalog, max_records)
+        })
     }
 
     pub fn removed(&mut self, catalog: &Catalog, removal: &Removal) {
@@ -331,14 +347,10 @@ impl Pins {
         }
         let is_promised = |bound| {
             put.is_some_and(|put| put.save.terms.pinned)
-                || promised
-                    .0
-                    .get(bound)
-                    .zip(charges.0.get(bound))
-                    .is_some_and(|(&it, room)| room.less(it) == Room::NONE)
+                || promised.get(bound).zip(charges.get(bound)).is_some_and(|(it, room)| room.less(it) == Room::NONE)
         };
-        let fits = charges.0.iter().all(|(bound, &room)| is_promised(bound) || self.has_room(bounds, *bound, room));
-        if (is_cut && !is_promised(&Bound::Records) || !fits) && !probe::broken(Guard::PinsFit) {
+        let fits = charges.0.iter().all(|&(bound, room)| is_promised(bound) || self.has_room(bounds, bound, room));
+        if (is_cut && !is_promised(Bound::Records) || !fits) && !probe::broken(Guard::PinsFit) {
             if !is_cut {
                 probe::reached("master: a pin did not fit its bound");
             }
@@ -466,7 +478,8 @@ impl Pins {
     pub fn take_census(&mut self, cx: &Context) {
         if std::mem::replace(&mut self.departed_unix_s, cx.unix_s) != cx.unix_s {
             let has_any = cx.catalog.namespaces().any(|(_, it)| it.mounted.is_dormant() && it.mounted.owner.is_none());
-            self.departed = Arc::new(if has_any { departed(cx.catalog, cx.unix_s) } else { BTreeSet::new() });
+            let departed = if has_any { departed(cx.catalog, cx.unix_s) } else { BTreeSet::new() };
+            self.census = Arc::new(Census { departed, ..Census::default() });
         }
     }
 
@@ -475,7 +488,7 @@ impl Pins {
         self.may_end_more |= is_census || self.search.is_busy(cx.now);
         if self.may_end_more && self.ending.len() == 0 && cx.catalog.old_pins().next().is_none() {
             let being_renewed = |name| self.promises.contains_key(&name) || self.keeps.is_in_log(name);
-            let mut names = ending::due(cx, &self.departed, &mut self.search, being_renewed);
+            let mut names = ending::due(cx, &self.census.departed, &mut self.search, being_renewed);
             names.iter().for_each(|&name| cx.out.propose(&Command::Pin(PinCommand::Unpin(name))));
             for name in ending::kept_long_enough(cx, being_renewed) {
                 cx.out.propose(&Command::Pin(PinCommand::EndKeep(name)));
@@ -499,6 +512,7 @@ impl Pins {
 
     /// For a primary that steps down, since its pins may never commit.
     pub fn resign(&self, cx: &mut Context) {
-        self.promises.keys().chain(self.keeps.names()).for_each(|&name| cx.ranking.follow_pin(cx.catalog, name));
+        let names = BTreeSet::from_iter(self.promises.keys().chain(self.keeps.names()));
+        names.into_iter().for_each(|&name| cx.ranking.follow_pin(cx.catalog, name));
     }
 }
