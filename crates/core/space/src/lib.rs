@@ -16,5 +16,5 @@ pub use headroom::{
     room_for_copies,
 };
 pub use occupied::Occupied;
-pub use stripe::{LARGE_BLOCK_BYTES, Next, Stripe, WIDENING_BLOCKS, stripe_width};
+pub use stripe::{Next, Stripe, WIDENING_BLOCKS, stripe_width};
 pub use turns::{Turns, counted_room, weight};

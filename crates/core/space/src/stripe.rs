@@ -9,9 +9,6 @@ use kvkeep_protocol::probe;
 /// About the length at which a prefix reaches its full width. Most prompts are shorter, and need less.
 pub const WIDENING_BLOCKS: usize = 16;
 
-/// A block that takes this much is about a node's first run of smaller ones. Several in a row would have to share one link.
-pub const LARGE_BLOCK_BYTES: u64 = 4 << 20;
-
 /// Asking one more node costs a load about what moving this much does. Tiny blocks would only multiply its packets.
 const LEAST_RUN_BYTES: u64 = 64 << 10;
 
@@ -57,7 +54,7 @@ impl<Node: Copy + PartialEq> Stripe<Node> {
         WIDENING_BLOCKS.div_ceil(self.width)
     }
 
-    /// For objects that each hold many blocks already, or one [large](LARGE_BLOCK_BYTES) block. A node then takes one at a time.
+    /// For objects that each hold many blocks already. A node then takes one at a time.
     pub fn take_turns(&mut self) {
         self.blocks = self.blocks.max(self.width * self.first_run());
     }
