@@ -16,9 +16,6 @@
 //! its own queue, which all tenants share. Slow peers then wait only for each other. If it is the node that is full, all peers
 //! are late, and still take turns.
 //!
-//! The queues together can give out several times the turns that a full link can serve well. So on such a link a transfer that is
-//! not due yet also **yields** to a few more urgent peers, whichever queues they stand in.
-//!
 //! A peer that is frozen looks like a full link too, once it has a turn. So one that waits must show that it is running.
 //!
 //! No decision walks the peers, and a tick walks only those that have a turn.
@@ -48,7 +45,7 @@ use self::{
     flow::{Flow, Pace, Transfer},
     queue::{Crowding, Queue},
     shares::Shares,
-    turns::{FIRST_TURNS, MIN_TURNS},
+    turns::FIRST_TURNS,
 };
 
 /// A transfer should run for no longer than this and [`time_for`] its bytes. That is half of what a load may take.
@@ -97,8 +94,6 @@ pub struct Scheduler<P> {
     /// For each peer, the drive on which it last asked for a transfer or ended one, of those that were not behind.
     latest_drives: BTreeMap<P, usize>,
     with_turn: BTreeSet<FlowName<P>>,
-    /// The same flows, by when their first running transfers are due.
-    by_urgency: BTreeSet<(Time, FlowName<P>)>,
     deadlines: BTreeSet<(Time, FlowName<P>, TransferId)>,
     background: Background<P>,
     decisions: Vec<Decision<P>>,
@@ -121,7 +116,6 @@ impl<P: Ord + Clone> Scheduler<P> {
             flows: BTreeMap::new(),
             latest_drives: BTreeMap::new(),
             with_turn: BTreeSet::new(),
-            by_urgency: BTreeSet::new(),
             deadlines: BTreeSet::new(),
             background: Background::new(),
             decisions: Vec::new(),
@@ -323,7 +317,7 @@ impl<P: Ord + Clone> Scheduler<P> {
         let (peer, drive) = (&name.0, name.1);
         let flow = self.flows.get_mut(name).expect("the caller found it");
         let tenant = self.tenants.get_mut(&flow.tenant).expect("a flow's tenant is kept");
-        let (had_turn, was_due) = (flow.has_turn(), flow.urgency());
+        let had_turn = flow.has_turn();
         self.queues[flow.queue as usize].withdraw(&self.shares, drive, peer, flow);
         tenant.transfers -= flow.transfers();
         self.drives[drive].transfers -= flow.transfers();
@@ -338,10 +332,6 @@ impl<P: Ord + Clone> Scheduler<P> {
         tenant.transfers += flow.transfers();
         self.drives[drive].transfers += flow.transfers();
         self.drives[drive].moving_flows += usize::from(flow.running_bytes > 0);
-        if flow.urgency() != was_due {
-            was_due.into_iter().for_each(|due| _ = self.by_urgency.remove(&(due, name.clone())));
-            self.by_urgency.extend(flow.urgency().map(|due| (due, name.clone())));
-        }
         match (had_turn, flow.has_turn()) {
             (false, true) => _ = self.with_turn.insert(name.clone()),
             (true, false) => _ = self.with_turn.remove(name),
@@ -360,26 +350,16 @@ impl<P: Ord + Clone> Scheduler<P> {
     /// Starts waiting transfers in order, while their peers have turns or can take them.
     fn dispatch(&mut self, now: Time) {
         for pace in [Pace::Fast, Pace::Doubted, Pace::New, Pace::Slow] {
-            while let Some(name) = self.next_in(now, pace) {
+            while let Some(name) = self.next_in(pace) {
                 self.start_or_refuse(now, name);
             }
         }
     }
 
-    fn next_in(&self, now: Time, pace: Pace) -> Option<FlowName<P>> {
-        let queue = &self.queues[pace as usize];
+    fn next_in(&self, pace: Pace) -> Option<FlowName<P>> {
         let has_turn = |drive, peer: &P| self.with_turn.contains(&(peer.clone(), drive));
-        let yields = |drive, peer: &P, due| queue.has_filled_the_link() && self.yields(now, drive, peer, due);
-        let (drive, peer) = queue.next(&self.shares, &self.drives, has_turn, yields)?;
+        let (drive, peer) = self.queues[pace as usize].next(&self.shares, &self.drives, has_turn)?;
         Some((peer, drive))
-    }
-
-    /// Whether a transfer has time to wait, and enough others that are due sooner are running to keep the link full.
-    fn yields(&self, now: Time, drive: usize, peer: &P, due: Time) -> bool {
-        let uses_link = |drive: usize| !self.drives[drive].is_behind;
-        let sooner = self.by_urgency.iter().take_while(|(first, _)| *first < due);
-        let mut others = sooner.filter(|(_, (other, drive))| other != peer && uses_link(*drive));
-        due > now + 2 * TARGET && uses_link(drive) && others.nth(MIN_TURNS - 1).is_some()
     }
 
     fn start_or_refuse(&mut self, now: Time, name: FlowName<P>) {

@@ -105,8 +105,6 @@ pub(super) struct Flow {
     refused_call: Option<(u64, Time)>,
     transfers: BTreeMap<TransferId, Transfer>,
     waiting: BTreeSet<Rank>,
-    /// When each running transfer is due.
-    running: BTreeSet<(Time, TransferId)>,
     /// It starts no transfer while it has this many bytes running.
     window: u64,
     /// The bytes of all its whole transfers, and when the last ended or it last began to move.
@@ -144,7 +142,6 @@ impl Flow {
             typical_bytes: 0,
             transfers: BTreeMap::new(),
             waiting: BTreeSet::new(),
-            running: BTreeSet::new(),
             window: MIN_WINDOW,
             turn: None,
             demoted_at: None,
@@ -186,11 +183,6 @@ impl Flow {
 
     pub fn turn_since(&self) -> Option<Time> {
         self.turn
-    }
-
-    /// If it has a turn: when the first of its running transfers is due.
-    pub fn urgency(&self) -> Option<Time> {
-        self.turn.and(self.running.first()).map(|&(due, _)| due)
     }
 
     pub fn first_waiting(&self) -> Option<&Transfer> {
@@ -248,7 +240,6 @@ impl Flow {
             self.delivered.1 = now;
         }
         self.running_bytes += transfer.bytes;
-        self.running.insert((transfer.rank.1, id));
         transfer.start = Some(Start {
             at: now,
             pace: self.pace,
@@ -264,7 +255,6 @@ impl Flow {
         let transfer = self.transfers.remove(&id)?;
         if transfer.start.is_some() {
             self.running_bytes -= transfer.bytes;
-            self.running.remove(&(transfer.rank.1, id));
         } else {
             self.waiting.remove(&transfer.rank);
             self.waiting_bytes -= transfer.bytes;

@@ -22,9 +22,6 @@ use super::{
     turns::{Running, Turns},
 };
 
-/// How many tenants are searched for one that does not yield.
-const MOST_PASSED: usize = 16;
-
 pub(super) struct Queue<P> {
     /// By drive.
     lines: Vec<Line<P>>,
@@ -143,23 +140,12 @@ impl<P: Ord + Clone> Queue<P> {
     }
 
     /// The drive and peer of the next transfer to start. Nobody passes the first in a line until it has a turn there, nor
-    /// the first on the link until it has one there. So the others' turns soon end. A tenant whose first `yields` is passed over.
-    pub fn next(
-        &self,
-        shares: &Shares,
-        drives: &[Drive],
-        has_turn: impl Fn(usize, &P) -> bool,
-        yields: impl Fn(usize, &P, Time) -> bool,
-    ) -> Option<(usize, P)> {
+    /// the first on the link until it has one there. So the others' turns soon end.
+    pub fn next(&self, shares: &Shares, drives: &[Drive], has_turn: impl Fn(usize, &P) -> bool) -> Option<(usize, P)> {
         let mut first_on_link: Option<(_, usize, &P, bool)> = None;
         for (drive, line) in self.lines.iter().enumerate() {
-            let mut firsts = line.order.iter().take(MOST_PASSED).map(|&(place, tenant)| {
-                (place, tenant, line.tenants[&tenant].ready.first_key_value().expect("it is in the order").0)
-            });
-            let Some((place, tenant, (rank, peer))) = firsts.find(|(.., (rank, peer))| !yields(drive, peer, rank.1))
-            else {
-                continue;
-            };
+            let Some(&(place, tenant)) = line.order.first() else { continue };
+            let ((rank, peer), _) = line.tenants[&tenant].ready.first_key_value().expect("it is in the order");
             let is_light = shares.is_light(tenant);
             if !line.turns.has_room_beside(line.running, is_light) && !has_turn(drive, peer) {
                 continue;
@@ -174,10 +160,6 @@ impl<P: Ord + Clone> Queue<P> {
         let (_, drive, peer, is_light) = first_on_link?;
         let may_start = self.link.has_room_beside(self.running_on_link(drives), is_light) || has_turn(drive, peer);
         may_start.then(|| (drive, peer.clone()))
-    }
-
-    pub fn has_filled_the_link(&self) -> bool {
-        self.link.are_fewest()
     }
 
     /// The flows that have turns now.

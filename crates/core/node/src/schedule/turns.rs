@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::flow::{Lesson, MIN_WINDOW};
 
 /// Enough to keep a link full while one peer's last bytes are acknowledged and another pauses.
-pub(super) const MIN_TURNS: usize = 3;
+const MIN_TURNS: usize = 3;
 pub(super) const FIRST_TURNS: usize = 16;
 
 /// The flows that have turns.
@@ -34,11 +34,6 @@ impl Turns {
     /// so need not wait for a heavy one's transfers to end.
     pub fn has_room_beside(&self, running: Running, is_light: bool) -> bool {
         running.flows < self.limit + if is_light { MIN_TURNS } else { 0 } || running.bytes < MIN_WINDOW
-    }
-
-    /// Whether more flows have lately only slowed each other down. The limit then keeps trying one more than the least.
-    pub fn are_fewest(&self) -> bool {
-        self.limit <= MIN_TURNS + 1
     }
 
     /// How long a transfer would wait behind so many bytes and then take, by Little's law.

@@ -402,29 +402,6 @@ fn frozen_peers_hold_up_their_own_tenant_only_briefly() {
     assert_eq!(link.scheduler.transfers(), 0);
 }
 
-#[test]
-fn on_a_full_link_a_read_that_is_not_due_yields_to_three_that_are_and_elsewhere_to_none() {
-    for (rate, yields) in [(100 * MB, true), (10_000 * MB, false)] {
-        let mut link = Link::new(rate);
-        (0..8).for_each(|peer| link.load((1, peer), 4 * MB, 60_000));
-        link.run(1000);
-        // Its tenant has had nothing yet, and so would go first.
-        let (quiet, call, identity) =
-            ((2, 0), link.calls.len() as u64, Identity { key: 0.into(), object: 0.into(), size: MB });
-        link.calls.push(Call { peer: quiet, block: MB, ..link.calls[0] });
-        (0..8).for_each(|peer| link.load((1, peer), 4 * MB, 60_000));
-        let request =
-            DataRequest::Read(Read { namespace: 0.into(), blocks: identity.into(), generation: <_>::default() });
-        let (id, bytes_ahead) = (TransferId(call * BLOCKS), 600 * MB);
-        let begin = Begin { id, call, bytes_ahead, time_left_ms: 60_000, may_refer: false, request, range: None };
-        link.scheduler.begin(link.now, tenant(quiet), &quiet, 0, &begin, MB);
-        link.run(400);
-        assert_eq!(link.read_ahead.contains_key(&quiet), !yields);
-        link.run(200);
-        assert!(link.read_ahead.contains_key(&quiet), "it waits only until it is nearly due");
-    }
-}
-
 /// B1805.
 #[test]
 fn hundreds_of_silent_peers_cost_another_of_their_tenant_no_load_and_are_served_once_they_speak() {
