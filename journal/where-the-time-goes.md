@@ -1,6 +1,6 @@
 # Where the time goes
 
-This is the main job after the three redesigns of 0.6.0 and before any work on its speed, beside 0.5.0. It is the scale model, a hundredth of a fleet, and not the full size.
+The first two sections are the main job after the three redesigns of 0.6.0 and before any work on its speed, beside 0.5.0. It is the scale model, a hundredth of a fleet, and not the full size.
 
 ## The runs
 
@@ -29,9 +29,51 @@ The nodes' links are the fullest resource, at 43 to 48%. If the traffic were eve
 So the machines mostly wait: the cores are a quarter used, and the disks are in memory. Nearly all lost bytes are loads that were cut short, and the tenant with blocks of 40 MB has the worst share, 90 to 94%.
 By arithmetic such a block takes 320 ms over one node's link, uncompressed, so a few loads that meet on one node make each other late while the other links are idle. That points to reading a block in ranges from several sources.
 
+## At 72 a second, before and after the work on reads
+
+`bench replay` now counts each moment of a load toward what its first missing byte waited for. 301ce58b, which has only that and the streaming load, took turns with 78dea9f4 on an idle virtual machine of 32 cores.
+The runs are as above, but at 72 a second for 20 s, with seeds 6801 to 6803. No byte was wrong. The first run of 301ce58b was the machine's first, and waited 255 s for its cores.
+
+78dea9f4 has [ranged reads](ranged-reads.md), and also extra copies and writes in parts, so the gain is not that of the reads alone. Two of its changes were then taken back, as that entry says.
+
+| | Before | After |
+|---|---|---|
+| On time, in percent of the found bytes | 84.8, 94.7, 91.4 | 96.4, 98.8, 98.9 |
+| The same, of LRU's hits | 85.1, 96.0, 91.1 | 97.2, 99.8, 98.5 |
+| The same, for the tenant with blocks of 40 MB | 74.5, 87.5, 81.7 | 92.5, 96.4, 98.8 |
+| The median load, in ms | 309, 262, 324 | 266, 240, 306 |
+| p99, in ms | 1,536, 1,241, 1,435 | 1,396, 1,340, 1,532 |
+| Cores in use | 14.2, 10.6, 11.6 | 12.5, 11.3, 13.1 |
+
+The rest are means of the three runs. The limit of a load is its bytes through its worker's link, which carries about 167 MB of blocks a second after compression.
+
+| In ms | Typical, before | After | Slowest 1%, before | After |
+|---|---|---|---|---|
+| MB delivered | 45 | 47 | 74 | 100 |
+| The limit | 271 | 279 | 441 | 599 |
+| **Measured** | **394** | **359** | **1,635** | **1,716** |
+| The start, the lookup and the return | 7 | 5 | 7 | 5 |
+| The local cache | 2 | 1 | 2 | 1 |
+| Queued at the client | 0 | 0 | 8 | 20 |
+| At a node, until the first chunk | 31 | 32 | 168 | 769 |
+| On a node's link | 218 | 172 | 1,315 | 593 |
+| At a peer, until the first chunk | 27 | 33 | 33 | 56 |
+| On a peer's link | 110 | 116 | 103 | 272 |
+
+| Busy, in percent of the time: the median machine, the 90th percentile and the last | Before | After |
+|---|---|---|
+| Nodes sending | 59, 70, 72 | 65, 75, 76 |
+| Workers receiving | 42, 50, 57 | 43, 52, 59 |
+| Workers sending | 31, 38, 45 | 34, 42, 48 |
+
+**Why the late loads were late.** Their longest wait was at a node, in its queue or on its link, for 69 to 94% of the lost bytes before, and for 91 to 95% after. Lookups and the client's own queue caused none.
+So the typical load is within 1.4 times its limit, and the tail is several loads meeting at one node while the others have room. The nodes' links would be full at about 109 a second, if the traffic were even and its mix stayed.
+
+With blocks of 2 MB at 100 a second, one run had 99.2% of the found bytes on time and 96.4% of LRU's hits. Nodes' links were 75% used, workers' 64%, and 22 cores were busy.
+
 ## Not measured
 
-The replay gives only the mean and the busiest link, and not each machine's time spent computing, sending and waiting. It does not say what a single slow load waited for, so the cause above is an inference.
+No rate above those was tried, so neither capacity is bracketed. Busy time is that of the links, and CPU is only a sum over all machines.
 
 ## The question for the whole fleet
 
