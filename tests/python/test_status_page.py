@@ -3,10 +3,12 @@
 import contextlib
 import functools
 import itertools
+import json
 import os
 import random
 import re
 import shutil
+import signal
 import subprocess
 import threading
 
@@ -15,7 +17,7 @@ from playwright.sync_api import expect, sync_playwright
 from rig import KIB, PATIENCE, dead_address, value, wait_for
 
 from kvkeep import Status
-from kvkeep._local_cluster import KVKEEP
+from kvkeep._local_cluster import KVKEEP, LocalCluster
 
 CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")
 QUIET = ["--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"]
@@ -466,3 +468,18 @@ def test_a_lost_racks_disks_are_in_trouble_and_come_first(start, page):
     expect(page.locator("#headline")).to_contain_text("rack lost")
     expect(page.locator("#namespaces tr").first).to_contain_text(re.compile(f"(silent|dormant).*{nodes[2].address}"))
     expect(page.locator("#namespaces .open")).to_have_count(2)
+
+
+def test_one_page_shows_every_group_and_outlives_the_first(stack, tmp_path, page):
+    cluster = stack.enter_context(LocalCluster(tmp_path, masters=1, nodes=3, disk_size="8MiB", groups=2))
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#one-group")).to_be_visible()
+
+    page.goto(json.loads((tmp_path / "cluster.json").read_text())["page"])
+    expect(page.locator("#headline")).to_have_text("Healthy. 2 groups serve")
+    expect(page.locator("#groups .serving")).to_have_count(2)
+    expect(page.locator("#namespaces .open")).to_have_count(6)
+    expect(page.locator("#one-group")).to_be_hidden()
+    os.kill(cluster.processes[cluster.addresses[0]]["pid"], signal.SIGKILL)
+    expect(page.locator("#headline")).to_contain_text("Degraded: group 0 is down")
+    expect(page.locator("#namespaces .open")).to_have_count(3)
