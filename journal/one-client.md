@@ -52,6 +52,8 @@ the cost. And each I/O woke two threads.
 - **Sending without a copy was not built.** Clearing and filling the socket's pages is 12% of a node. But veth turns `MSG_ZEROCOPY` into a copy, so no gain can be measured here,
   and `vmsplice` never says when a buffer is free. It needs a real network card.
 
+With reads in ranges, on a busy Intel machine, loads took 1.12 times the bare loop's CPU for blocks of 630 KiB and of 16 MiB, and 1.21 for twenty of 2 MB. The old code took 1.29, 1.20 and 1.31.
+
 ## A write in parts
 
 A put of 40 MB used one lane, and so one core at each end. Chunks are stored end to end at any length, so a part's first byte lies anywhere in a disk block.
@@ -70,7 +72,8 @@ A put of 40 MB used one lane, and so one core at each end. Chunks are stored end
 | Mooncake | 17.3, 0.66, 1.29 | 39.3, 0.51, 1.88 | 636, 0.53, 0.96 | 91 at best |
 
 So one large put takes 1.06 times as long as twenty small ones did, where it took 1.65. But long saves lost 15%, in a median of only two. Lanes take writes as soon as they have credit,
-so little is ever untaken, and that rule cut every write. A part is now a lane's share of all the writes under way, which leaves them whole once each lane has one. That rule has not been timed on an idle machine.
+so little is ever untaken, and that rule cut every write. A part is now a lane's share of all the writes under way, which leaves them whole once each lane has one. On a busy machine
+that rule saved 64 × 16 MiB in 0.97 of the old time, and 40 MB in 0.64. It has not been timed on an idle one.
 
 ## Lanes where flows are capped
 
@@ -84,6 +87,19 @@ A session got a lane for each 400 MB/s, so a flow that was capped below that nev
 
 The 400 MB/s rule stays for fast links, where it widens a session within one load, and a trial takes over a second.
 With `--bond 500mbit --flag=--link=3Gbit --shapes 64x2MB` and one node, on a busy machine, saves went from 0.086 to 0.41 GB/s. The loads that followed went from 0.088 to 0.52, which is 98% of the link.
+
+Trials must cost nothing where the links are full. Two pairs of runs, side by side on a busy machine, had 4 nodes and 8 workers on links of 1 Gbit/s, at 17 requests a second.
+The first pair also differs by ranged reads and extra copies.
+
+| | Found bytes on time | Segments resent |
+|---|---|---|
+| Without trials | 95.0% | 0.48% |
+| With them | 94.9% | 0.90% |
+| With them, on later code | 98.5% | 0.54% |
+| That, and lanes are given up once one would carry the traffic | 98.9% | 0.55% |
+
+The guess for the second row was that lanes earned during the prefill, which has no limits, had stayed. The last row's rule prevents that, and a story tests it. But the third row lacks the rule
+and did as well, so the guess is unproven.
 
 ## One node with eight disks
 
