@@ -51,6 +51,19 @@ A mended disk first sat out the long turn that it had taken while slow, so that 
 
 A slow node is known only after three seconds with a backlog, so one that joins is filled like any empty node until then.
 
+These are single runs of `--fault slow-node` in the scale model at 45 requests a second, with a tenth of its bytes and link speeds, in a debug build on a shared machine. The last two columns are means of ten seconds.
+
+| Build | Seed | Load average | On time | Before the fault | After it |
+|---|---|---|---|---|---|
+| 0637626a, before health and extra copies | 6602 | 56 | 92.2% | 98% | 86% |
+| With health, and `--extra-copies 0` | 6602 | 30 | 91.3% | 99% | 82% |
+| With both | 6602 | 64 | 93.0% | 96% | 90% |
+| With both | 6603 | 32 | 96.0% | 94% | 98% |
+| With both, some commits earlier | 6601 | 162 | 87.8% | 86% | 90% |
+
+The target of 98.5% is missed. The lower share gains nothing by itself in these ten seconds, since the node's objects are already there. The runs with extra copies lost 2 to 6 points before the fault at a moderate load,
+perhaps because they were still copying after the prefill. That was not traced. In half of the model at its full bytes, runs gave 59% with both and 72% with neither, at load averages of 224 and 135, and were as bad before the fault.
+
 ## Slow masters
 
 Each master counts the gaps of over 40 ms between its ticks. That alone missed a real case: on virtual machines, a host took 55 to 65% of the primary's CPU for 9 s, with hardly a long pause. So stolen time counts too.
