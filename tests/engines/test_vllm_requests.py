@@ -208,7 +208,9 @@ def test_all_groups_of_a_conversation_lie_in_one_rack_and_the_servers_keep_cover
                 assert engine.ask(first + prompt_of(2))[1] == 2
                 extents = [it for it in cluster.extents() if it["length"] > 10**5 and it["object"] not in seen]
                 seen |= {extent["object"] for extent in extents}
-                racks.append({extent["namespace"] for extent in extents})
+                # Those that were loaded may have an extra copy elsewhere.
+                copies = ({it["namespace"] for it in extents if it["object"] == one["object"]} for one in extents)
+                racks.append(set.intersection(*copies))
             wait_for(lambda: cluster.kept_bytes() > 6 * 12 * 200_000, "the keeps")
         finally:
             engine.close()
