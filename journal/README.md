@@ -53,6 +53,9 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Buried lookups](buried-lookups.md) | Why did a busy master keep lookups for five seconds? |
 | | [The masters' ceilings](master-ceilings.md) | What stopped billions of blocks, other than memory? |
 | | [One master group](one-master-group.md) | Where does it run out, why not several, and what would ten times the fleet take? |
+| | [Choosing a group](choosing-a-group.md) | How does a client pick among several groups, and what do its probes cost? |
+| | [Groups for the operator](groups-for-the-operator.md) | How do several groups look and act as one cache? |
+| | [Saves with groups and keeps](saves-with-groups-and-keeps.md) | What limits the masters' saves, and their cold start? |
 | Space | [Extents](extents.md) | One extent an object, or several? |
 | | [Space speed](space-speed.md) | How do taking and releasing space stay cheap on a cold fleet? |
 | | [Eviction policy](eviction-policy.md) | Which blocks stay? |
@@ -64,6 +67,8 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Whole subtrees](whole-subtrees.md) | What does an eviction take, and what keeps a prompt between two calls? |
 | | [Room that is set aside](reserve.md) | How are kept copies made again with no eviction, and whose share does a reboot change? |
 | | [Repairs before drains](repairs-before-drains.md) | Which copies go first, and what is checked when one disk changes? |
+| | [Extra copies](extra-copies.md) | Which objects get one, and out of whose room? |
+| | [Copies yield](copies-yield.md) | How do drains, repairs and extras stay out of the way of loads? |
 | | [Policy speed](policy-speed.md) | How are 400,000 victims a second chosen, with no pause? |
 | | [Prefix spread](prefix-spread.md) | Over how many nodes does a prefix go? |
 | | [Using every link](using-every-link.md) | How do stripes, spare copies and the readers' choice keep all links busy? |
@@ -77,11 +82,16 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [A node's CPU](node-cpu.md) | What does a gigabyte cost, and what is the least that it could? |
 | | [Hand-offs and pacing](hand-offs-and-pacing.md) | What do io_uring, longer I/Os and unpaced lanes save? |
 | | [Growing a disk](growing-a-disk.md) | Where does the index go when a disk grows? |
+| | [Partial faults](partial-faults.md) | What is done about a node or master that is ill, and not dead? |
+| | [Announced restarts](announced-restarts.md) | Who announces a node's restart, and what does that save? |
 | Data path | [Node scheduler](node-scheduler.md) | Who decides what moves when links are full? |
 | | [Recompute rate](recompute-rate.md) | What should a load do when it falls behind? |
 | | [Catching up](catching-up.md) | What limits capacity past 100 requests a second? |
 | | [Tenants' turns](tenants-turns.md) | How do tenants share a node's link? |
 | | [Lanes](lanes.md) | How do bytes get between a client and 400 nodes? |
+| | [The streaming load](streaming-load.md) | What does one lookup allow it? |
+| | [Ranged reads](ranged-reads.md) | What holds loads up when blocks are 2 to 40 MB? |
+| | [One client](one-client.md) | How fast can it load and save, beside Mooncake and a bare loop? |
 | | [Encrypting bodies](encrypting-bodies.md) | TLS on every body, or bodies encrypted once? |
 | | [The AES library](aes-library.md) | Whose AES-GCM is fastest, and what else does a byte cost? |
 | | [Encryption at rest](encryption-at-rest.md) | Where do a chunk's nonce and tag go, and what do they cost? |
@@ -111,6 +121,12 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Never hurt the engine](never-hurt-the-engine.md) | What happens under an unknown release or behind a slow link, and how does a prefetch keep its head? |
 | | [Loading what pays](loading-what-pays.md) | How much of a hit is loaded, and how long may a queued request take over it? |
 | | [GPU staging](gpu-staging.md) | How do blocks get to and from a GPU, and in what order? |
+| | [The connector's step](connector-step-cost.md) | What does the vLLM connector cost a step, and how is a shared prefix loaded once? |
+| | [Sharing by head](sharing-by-head.md) | How do servers of different tensor parallelism share state? |
+| | [Groups in the engines](groups-in-engines.md) | How do a server's ranks agree on a group? |
+| | [A tier of vLLM's offloading](offloading-tier.md) | How do kvkeep's keys hold behind vLLM's own host cache? |
+| | [Telling routers](routers.md) | What can a router learn of the cluster, and at what cost? |
+| | [Engines' releases and upgrades](engine-upgrades.md) | How does the cache outlast an upgrade, and what does SGLang 0.5 lack? |
 | Operations | [Packaging](packaging.md) | How does one wheel carry an extension and a program? |
 | | [Hit rate](hit-rate.md) | How does a prompt count once? |
 | | [The status page](status-page.md) | How does it stay true in trouble? |
@@ -139,6 +155,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Leads](leads.md) | What was seen once, and has not been followed up? |
 | | [Trying the manual](manual.md) | Where does a newcomer get stuck? |
 | | [Full scale](full-scale.md) | Do 6,000 clients and 400 nodes stay on time through faults? |
+| | [One group's slice of the fleet](slice-of-the-fleet.md) | Does one group of eight stay on time through faults, with 6,000 clients? |
 | | [Seeds before 0.4.0](seeds-before-0.4.0.md) | What did the last sweeps of the simulator find? |
 | | [Sizes that were missed](sizes-that-were-missed.md) | Why did the core, the adapters and CI not shrink as planned? |
 | | [Many machines](many-machines.md) | What had loopback hidden? |
