@@ -25,4 +25,11 @@ The target's link carries only acknowledgements in the loads' direction, and its
 ## Results
 
 Four nodes with links of 1 Gbit/s served loads of 4 MiB at a quarter of their speed, and one was drained. The machine was very busy. The rules were not measured apart.
+Both builds made extra copies meanwhile. Each cell has the percent of about 300 loads that were on time before the drain, and of about 120 during it.
 
+| | Run 1 | Run 2 | Run 3 | Run 4 | The drain took |
+|---|---|---|---|---|---|
+| Without yielding | 87.7, 82.1 | 93.8, 87.3 | 97.6, 93.8 | 93.5, 92.0 | 3.8 to 4.2 s |
+| With it | 99.7, 99.2 | 99.7, 96.9 | 99.7, 100 | 100, 100 | 4.7 to 5.0 s |
+
+So a drain cost at most half a point in three runs, and 2.8 points, or four loads, in one.

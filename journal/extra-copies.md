@@ -31,6 +31,34 @@ An extra never evicts. It takes free room, and the puts that follow win that bac
 `cargo run --release -p kvkeep-master --example extras -- TRAFFIC BLOCKS...` replays traffic through a real master with 16 scripted nodes, with extras and without.
 "Lost" is the part of the hits that one disk's absence would cut off, before anything is saved again. Copies take no time there. Each row is one run.
 
+| Traffic | Blocks | Hits, of those without extras | Lost with a disk | The same without extras | Space at the end | Copies for each put |
+|---|---|---|---|---|---|---|
+| Public conversation trace | 2,000 | 98.8% | 16.0% | 16.8% | 0% | 0.03 |
+| | 5,000 | 100.5% | 18.6% | 21.1% | 0% | 0.05 |
+| | 10,000 | 98.8% | 17.4% | 21.3% | 0.9% | 0.06 |
+| | 20,000 | 99.1% | 16.0% | 21.9% | 1.8% | 0.09 |
+| | 50,000 | 99.2% | 12.0% | 22.7% | 6.6% | 0.24 |
+| | 100,000 | 99.7% | 9.8% | 22.8% | 15.3% | 0.27 |
+| | 200,000 | 100% | 8.3% | 22.8% | 7.6% | 0.27 |
+| Mixed | 4,500 | 99.5% | 16.0% | 22.8% | 5.9% | 0.38 |
+| | 9,000 | 99.2% | 7.6% | 23.2% | 14.7% | 0.48 |
+| | 18,000 | 99.5% | 4.3% | 23.4% | 18.9% | 0.55 |
+| | 36,000 | 99.9% | 2.2% | 23.5% | 19.0% | 0.60 |
+
+**On real processes.** These are debug builds on a shared machine with load averages of 35 to 120, in the scale model with its blocks, disks and nodes' links halved, and 16 workers.
+Each figure is the lower of the two shares in one run of 20 s at 45 requests a second. The full model on an idle machine, the brief's sizes and the cost in capacity were not measured.
+
+| Fault | Final code | Earlier builds |
+|---|---|---|
+| A node is killed | 99.5% | 98.9% |
+| A node is slow | 99.2% | 81.1%, when the machine was so busy that the primary changed |
+| A rack is killed | 98.7% | 98.6% |
+| The primary and a node are killed, and another is slow | 98.4% | |
+| Every node restarts in turn | Not finished. Each node took 11 to 23 s, most of it to be covered | 98.0%, with a false change of primary |
+
+**The primary's time.** With `reads`, the example looks up 300,000 blocks a second, and the primary makes its most extras, 5,000 a second. Over 20 s of its clock that took
+3.3 and 6.4 s more CPU than without them, in a debug build on the busy machine. That is 30 to 60 µs an extra, and includes the scripted nodes, the log's storage, the policy and longer answers to lookups.
+The primary's own thread was not timed apart.
 
 ## Each change by itself
 
@@ -46,6 +74,9 @@ On mixed traffic, each row changes one thing in the first form. A cell has the p
 | Cover a conversation's saves from its second turn | 11.4, 1.76 | 2.3, 0.77 | |
 | From its third | 11.1, 1.71 | 2.4, 0.75 | Alone, it only adds churn to a tight cache |
 | From its third, with the least age | 8.6, 1.07 | 2.6, 0.69 | Kept. On the public trace it writes half as many copies again, to lose 8.2 in place of 8.8 |
+
+With those, a cache of 4,500 blocks still made 1.32 copies for each put, and lost 21.5%. Long puts dropped the extras of its small disks, and reads made them again at once.
+Charging every drop to the reads' allowance, and not only those that make way, brought that to 0.38 and 16.0%.
 
 ## Designs that were not built
 
@@ -64,4 +95,7 @@ On mixed traffic, each row changes one thing in the first form. A cell has the p
 
 - Several tenants of like size with no quotas share only about the headroom of a full cache, since each one's evictions drop the others' extras.
 - Snapshots and increments list every extra in 48 bytes, so there are at most 2^20. That is under 2% of 60 million objects. A flag in the record would lift the limit.
+- In a model of a tenth of the size, [other runs](partial-faults.md) lost 2 to 6 points before their fault with extras, and not without. That was not traced.
+- They add 0.3 to 0.6 of the puts' writes to the drives of a roomy cache.
+- The code for copies in the master's crate grew by 280 lines, where it was to shrink.
 - The primary tries at most 5,000 a second, and looks at 160,000 of the copies that lookups name.

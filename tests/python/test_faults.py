@@ -149,6 +149,11 @@ def test_bytes_damaged_on_the_wire_reach_no_buffer(start):
 
 def test_a_frozen_node_costs_only_its_own_keys(start):
     cluster = start(nodes=3)
+    # Each key must lie only where it was put.
+    cluster.masters[0].kill()
+    cluster.masters[0].start("--extra-copies=0")
+    for node in cluster.nodes:
+        cluster.wait_open(node.address)
     cache = cluster.client()
     bodies = fill(cache, "key", 90, 64 * KIB)
     frozen = cache.locate("key0").addresses

@@ -37,7 +37,7 @@ use crate::{
 
 /// Of the copies that lookups name: 160,000 a second. Objects that are read often are sure to be among them.
 const LOOKS_PER_ROUND: usize = 8192;
-/// 5,000 a second, which is about a twentieth of the primary's time.
+/// 5,000 a second. Each costs the primary about as much as a put.
 const TRIES_PER_ROUND: usize = 256;
 /// Bounds the primary's memory.
 const MOST_UNDER_WAY: usize = 16_384;
