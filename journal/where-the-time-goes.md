@@ -1,6 +1,7 @@
 # Where the time goes
 
-The first two sections are the main job after the three redesigns of 0.6.0 and before any work on its speed, beside 0.5.0. It is the scale model, a hundredth of a fleet, and not the full size.
+[The whole fleet](#the-whole-fleet) has the brief's machines and rates, with tiny bodies. The other sections are the scale model, which has real bodies and a hundredth of the links' speed.
+The first two are from after the three redesigns of 0.6.0 and before any work on its speed, beside 0.5.0.
 
 ## The runs
 
@@ -75,6 +76,51 @@ With blocks of 2 MB at 100 a second, one run had 99.2% of the found bytes on tim
 
 No rate above those was tried, so neither capacity is bracketed. Busy time is that of the links, and CPU is only a sum over all machines.
 
-## The question for the whole fleet
+## The whole fleet
 
 [One group's slice](slice-of-the-fleet.md) had no groups, no real probes and an eighth of the connections. Do 6,000 clients that each talk to 24 masters and 400 nodes stay on time at the brief's peak, and where does their time go?
+
+**They do not on this rig: 74 to 82% of gets were on time with no fault.** The hosts took half or more of a tenth of the machines, so the rig can't say what a fault costs. It does show where the time goes.
+
+`benchmarks/full_scale.py --groups 8 --nodes 400 --racks 10 --clients 6000` ran the wide build of 31a971ba on 224 virtual machines: 24 of 6 cores for the masters, 100 of 4 for the nodes, and 100 of 6 for the clients.
+They are joined by tunnels in user space, with a round trip of 2 ms, and their processors differ by up to a factor of two. Bodies are 512 bytes, since no tunnel carries the brief's, and disks are in memory. A load touched five nodes.
+The cache held 57 million objects at the start, and was offered 300,000 gets and 80,000 puts a second. The figures are those of 5,880 clients, since one machine's were late to start and another's files could not be fetched.
+
+| Steps of 15 s, in order | Gets on time, % | Late | Missed | Unavailable | A load's median and p99, ms | A save's |
+|---|---|---|---|---|---|---|
+| **The limit** | 100 | | | | 6 to 8: a probe, a lookup and a read | 10: a probe, reserve, write, commit and the log's round |
+| No fault | 73.7 | 21.7 | 4.6 | 0 | 56, 410 | 140, 1,200 |
+| One primary frozen | 74.1 | 20.7 | 5.2 | 0.0 | 54, 500 | 130, 3,900 |
+| No fault | 82.0 | 15.4 | 2.6 | 0 | 46, 420 | 99, 1,100 |
+| One primary killed, and 200 nodes restarting over 5 s | 58.7 | 27.2 | 3.2 | 10.9 | 69, 2,600 | 130, 2,900 |
+| No fault | 78.3 | 19.4 | 1.4 | 1.0 | 51, 1,100 | 88, 3,700 |
+| One primary killed, and 200 nodes restarting at once | 70.5 | 22.5 | 2.2 | 4.9 | 57, 1,300 | 110, 5,100 |
+
+The limit counts round trips of 2 ms. So the typical load takes about seven times its limit, where the slice's took under three times. The groups saved 77,000 to 79,000 puts a second in every step, of the 78,400 that those clients offered.
+
+| Half of the machines, 90%, and the last | Half | 90% | The last |
+|---|---|---|---|
+| Ms from a node's kill until its index is read, spread and at once | 136, 259 | 366, 442 | 605, 692 |
+| Until its disk is open | 448, 730 | 1,069, 1,138 | 2,415, 1,854 |
+| A client machine's gets on time in the first two quiet steps, % | 85 | 52 | 20 |
+
+| Percent of the time in the first step, likewise | kvkeep's own code | Kernel and tunnel | On disk | Taken by the host | Idle, waiting for messages |
+|---|---|---|---|---|---|
+| Masters | 7, 10, 11 | 29, 34, 36 | 0 | 20, 53, 55 | 40, 50, 58 |
+| Nodes | 10, 13, 18 | 19, 23, 28 | 0 | 14, 48, 65 | 54, 70, 78 |
+| Clients | 5, 6, 8 | 16, 19, 20 | 0 | 18, 49, 67 | 59, 78, 83 |
+
+**The last ones were on slower machines.** A client machine's share on time falls with the CPU that its host took (r = -0.87): 87% where that was under 5%, and 48% where it was over 40%.
+The slowest tenth of the restarts were on machines that lost 52% of their CPU at the median, where the others lost 7%.
+
+Even unhindered clients lost 13%. By inference they waited for slow machines elsewhere, since a load hears from eight groups and five nodes. So this is a tail, and the cure is to wait for fewer machines:
+
+- **Choosing misses under such jitter.** Nothing was evicted, and the slice missed nothing. The likely cause of the 1 to 5% is a group that answers its probe late and is left out, though it holds the prompt. That is not traced.
+- **Probes are most of the masters' packets,** by arithmetic: each group gets eight for each prompt that it carries. Each master handles about 120,000 packets a second, and sending costs four times what computing does.
+- **A wave still costs 5 to 11% in keys that are unavailable,** though this build has extra copies. How many objects had one was not counted.
+- **Primaries gave up their role 12 times for stalling,** over the 17 minutes. In a fleet where a tenth of all machines are that slow, the next one may be no better.
+
+No byte was wrong. The last read-back of 63,162,748 keys found no miss, but 14,045 keys were unavailable because a node could not be reached within 5 s. They were not tried again.
+In an earlier read-back 260 were so, and the one machine that was asked again found all of its keys.
+
+It cost 392 core-hours. The fill was given too little time, and a first run began before 28% of the clients had dialled every node. With the rest, that run was 80 to 86% on time with no fault, 82 to 90% through freezes and 68 to 74% through waves.
