@@ -83,7 +83,8 @@ def test_a_location_shows_the_callers_size_and_gives_up_no_secret(cluster):
         at, prefix = cache.locate("key"), cache.locate_prefix(["key"])
         assert repr(at) == f'Location(object="{at.object}", size=5, addresses=["{at.addresses[0]}"])'
         public = [name for holder in (at, prefix) for name in dir(holder) if not name.startswith("_")]
-        assert public == ["addresses", "namespaces", "object", "size"]
+        assert public == ["addresses", "namespaces", "object", "size", "sizes"]
+        assert prefix.sizes == [5]
         for holder in (at, prefix):
             with pytest.raises(TypeError):
                 pickle.dumps(holder)
