@@ -116,6 +116,30 @@ fn they_go_before_any_object_when_the_cache_fills() {
 }
 
 #[test]
+fn they_go_before_any_object_for_a_put_that_is_far_larger_than_the_rest() {
+    for blocks in [70, 90, 125] {
+        let mut stage = nodes(3, |_| {});
+        for first in (0..800).step_by(10) {
+            put(&mut stage, CLIENT, first..first + 10);
+            read(&mut stage, first..first + 3);
+        }
+        assert!(extras(&stage) > 200, "{}", extras(&stage));
+        // No disk has room for it beside its extras, and each has without them.
+        let large = stage.wanted(9000, blocks * SIZE);
+        let grants = (0..100).find_map(|_| match stage.reserve(OTHER, &large) {
+            Reserved::Granted(grants) => Some(grants),
+            Reserved::Later => {
+                stage.pass_ms(20);
+                None
+            }
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(stage.commit(OTHER, &large, &grants.unwrap()), Some(Committed::Saved));
+        assert_eq!(with_copies(&mut stage, CLIENT, 0..800, 0), 0, "beside {blocks} blocks");
+    }
+}
+
+#[test]
 fn a_busy_disk_gives_none_until_it_has_time() {
     let mut stage = nodes(2, |_| {});
     put(&mut stage, CLIENT, 0..20);

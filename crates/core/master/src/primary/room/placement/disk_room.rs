@@ -163,6 +163,12 @@ impl DiskRoom<'_> {
             return Err(Wait::Policy(self.line(cx, home)).into());
         }
         if needs_windows {
+            // Extras go before any object. If their room is then in pieces, the disk joins it or evicts windows after all.
+            if (1..=cx.catalog.extras_on(home).bytes).contains(&wanted.bytes)
+                && self.evictions.drop_extras(cx, scope, wanted) == Amount::NONE
+            {
+                return Ok(Ok(Step { has_evicted: true, ..step }));
+            }
             if step.has_windows || matches!(whose, Whose::Only(_)) {
                 return Err(Reserved::Declined.into());
             }
