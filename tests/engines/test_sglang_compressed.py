@@ -105,7 +105,8 @@ def test_every_pool_comes_back_where_a_request_ended(make, named):
     backend = reader.controller.storage_backend
     assert backend.batch_exists(NAMES) == 0
     for pool in backend._pools.values():
-        backend._store.remove(pool.keys(backend._model.for_loads(), NAMES)[2])
+        [keys] = pool.chains(backend._model.for_loads(), NAMES)
+        backend._store.remove(keys[2])
         assert reader.load([7, 0, 3]) == 0
         writer.save([5, 1, 9])
         assert reader.load([7, 0, 3]) == 3
