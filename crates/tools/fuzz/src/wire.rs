@@ -45,30 +45,47 @@ fn decodes<M: Wire>(body: &[u8]) -> bool {
     pass_on(body).inspect(|passed| assert_eq!(pass_on(passed).as_ref(), Some(passed))).is_some()
 }
 
-/// All that a dialler sends to a node, up to the end of its first request.
+const PREAMBLE: &[u8] = b"KVKEEP\x08\0\0";
+
+/// All that a dialler sends to a node, up to the end of its first request. Every input is tried as it is, and with the
+/// request's lengths repaired, since a request that has grown or shrunk would otherwise never reach its decoder whole.
 pub const HANDSHAKE: Target = Target {
     name: "handshake",
     seeds: || {
         let greet = |(request, role): (Vec<u8>, Role)| {
             const DATA_SERVICE: u8 = 1;
-            let mut bytes = b"KVKEEP\x08\0\0".to_vec();
+            let mut bytes = PREAMBLE.to_vec();
             frame::encode(&(DATA_SERVICE, role, Some(ClusterId::from(7)), Some(ClusterId::from(7).name())), &mut bytes);
-            // A record's length, and then the frame in it.
-            bytes.extend(((frame::PREFIX_BYTES + request.len()) as u32).to_le_bytes());
-            frame::encode(&frame::decode::<ToNode>(&request).unwrap(), &mut bytes);
-            bytes
+            [bytes, record(&request)].concat()
         };
-        encodings::<ToNode>(8).zip([Role::Node, Role::Tenant("acme".into())].into_iter().cycle()).map(greet).collect()
+        // Enough for every kind of request.
+        encodings::<ToNode>(100).zip([Role::Node, Role::Tenant("acme".into())].into_iter().cycle()).map(greet).collect()
     },
-    run: |bytes| {
-        static LISTENER: LazyLock<TcpListener> = LazyLock::new(|| TcpListener::bind("127.0.0.1:0").unwrap());
-        let mut dialler = TcpStream::connect(LISTENER.local_addr().unwrap()).unwrap();
-        // Nobody reads yet, so it must fit the socket's buffer.
-        dialler.write_all(&bytes[..bytes.len().min(4096)]).unwrap();
-        dialler.shutdown(Shutdown::Write).unwrap();
-        let node = Endpoint::new(&Security::default(), Role::Node).unwrap();
-        node.set_cluster(ClusterId::from(7));
-        let accepted = accept(&node, LISTENER.accept().unwrap().0);
-        accepted.is_ok_and(|mut lane| block_on(lane.receiver.next::<ToNode>()).is_ok())
-    },
+    run: |bytes| is_heard(bytes) | with_lengths_repaired(bytes).is_some_and(|it| it != bytes && is_heard(&it)),
 };
+
+/// A record's length, and then the frame in it.
+fn record(request: &[u8]) -> Vec<u8> {
+    let prefix = |length: usize| (length as u32).to_le_bytes();
+    [&prefix(frame::PREFIX_BYTES + request.len())[..], &prefix(request.len()), request].concat()
+}
+
+fn with_lengths_repaired(bytes: &[u8]) -> Option<Vec<u8>> {
+    let (prefix, rest) = bytes.get(PREAMBLE.len()..)?.split_first_chunk()?;
+    let after_hello = rest.get(frame::body_length(*prefix, rest.len()).ok()?..)?;
+    let request = after_hello.get(2 * frame::PREFIX_BYTES..)?;
+    Some([&bytes[..bytes.len() - after_hello.len()], &record(request)].concat())
+}
+
+/// Whether a node accepts the dialler and reads its first request.
+fn is_heard(bytes: &[u8]) -> bool {
+    static LISTENER: LazyLock<TcpListener> = LazyLock::new(|| TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut dialler = TcpStream::connect(LISTENER.local_addr().unwrap()).unwrap();
+    // Nobody reads yet, so it must fit the socket's buffer.
+    dialler.write_all(&bytes[..bytes.len().min(4096)]).unwrap();
+    dialler.shutdown(Shutdown::Write).unwrap();
+    let node = Endpoint::new(&Security::default(), Role::Node).unwrap();
+    node.set_cluster(ClusterId::from(7));
+    let accepted = accept(&node, LISTENER.accept().unwrap().0);
+    accepted.is_ok_and(|mut lane| block_on(lane.receiver.next::<ToNode>()).is_ok())
+}

@@ -24,6 +24,7 @@ fn fuzz(name: &str, cases: usize) {
         assert!(outcome.is_ok() && peak <= MEMORY_CAP, "case {case} held {peak} bytes: {}", input.escape_ascii());
         accepted += usize::from(outcome.unwrap());
     }
+    println!("{accepted} of {cases} were accepted");
     // Otherwise the mutations stop at the first check, or nothing is checked.
     assert!((cases / 20..cases * 19 / 20).contains(&accepted), "{accepted} of {cases} were accepted");
 }
