@@ -49,3 +49,70 @@ None of them hid a wrong answer or the loss of a kept object. They show these co
 | The model's two widest searches | New, and narrowed for CI | Their budget went from three faults to two |
 
 One change came later, and another model read it: the fuzzer's judge excuses a refused commit if the log evicted its parent within a minute and does not hold it now. That is the documented rule, and no wider.
+
+## After extra copies, groups and ranged reads
+
+Model-written, by a second reviewer who wrote none of the changes. It covers every existing test, oracle and checker that was changed or deleted from 149f4df8 to 6838954c, the engines' included.
+Nothing was built for it. The runs used a debug build of 882b286c on a busy machine. A row that names no run was only read.
+
+**No change hid a wrong answer or a loss. One loss was found beside them, which no test covered: a large put evicted objects and left the extras.**
+Four nodes of 96 MiB were 76% full of 2,901 objects of 100 KB, with no quota. A third of them were read, and 30 MB was then saved.
+
+| Read first | The puts | Extras before and after | Objects lost |
+|---|---|---|---|
+| No | 3 of 10 MB | None | 0 |
+| Yes | 30 of 1 MB | 19.0%, 15.6% | 0 |
+| Yes | 3 of 10 MB | 19.0%, 19.0% | **166 and 175**, in two runs |
+
+By reading, a put of over 64 times the disk's mean object goes straight to evicting whole windows, and that path drops no extras first.
+
+### The tests that turned extras off
+
+Their scenes need an object that lies on one disk. To see whether the flag hides anything, a copy of each test program was patched to say `--extra-copies=9`, and was run once.
+
+| Tests | With extras on | Verdict |
+|---|---|---|
+| `node_disks`, `failing_disks`, `lost_history` and the two of quarantine | 34 of 41 pass. Six fail where they expect the objects of a lost disk to be unreadable, and some are hits. In the seventh, a put that should replace a hidden object finds it cached | Rightly changed. With extras on, their checks for hits could also pass for the wrong reason |
+| `formats`, through `open_stored` | Every body reads whole. One test then fails where it compares the records with those that were stored, which a new extra would upset | Rightly changed |
+| Python's `test_a_frozen_node_costs_only_its_own_keys` | Not run | Rightly changed. It expects that node's keys to be `UNAVAILABLE` |
+
+The seven stop before their checks that no old value returns, so a script made that check on real processes. All 90 objects on two nodes had extras. Then 60 were removed and 30 of those put again.
+One disk returned after being dormant, as an older copy, or after being forgotten, with a new primary. In all six runs no old value came back, even with the other node killed, and no untouched object was lost.
+CI checks this in the simulator's 240 seeds with extras, and has no such scripted scene on real processes.
+
+### Verdicts
+
+| Test | Verdict | Why |
+|---|---|---|
+| `hot::an_object_that_saturates_its_node…` | **Weaker** | Any object of its size now gets an extra at its first read, so it would pass with no relief at all. The stories in `relief` still show relief, since their objects are too small to earn one otherwise |
+| The stories that use `take_back_extras`, B1744's included | Rightly changed | Nodes no longer report unread copies, so a quota takes the room. Most assert exact counts, and that the original stays. `a_spare_goes_to_another_rack…` has only an upper bound |
+| `slow_link::extras` | **Weaker** | It shows that a successor knows the extras and keeps them, and no longer that it drops them. That is shown only after a restart |
+| `what_is_seldom_read…`, `a_shared_head_is_copied_again…` | Rightly changed | An object no longer moves, and a third copy stays until its room is wanted. Both assert exact counts |
+| `a_full_disk_gives_up_its_spares…` | As strict | 300 objects and 60 extras meet room for 320, and nothing may be evicted |
+| `a_tenants_shared_heads_take_no_other_tenants_room` | Same check, **weaker** scene | It needs 250 copies to have been made, where it needed them to be held. `past_the_headroom_they_outlast_no_other_tenants_object` has a guard for the rule |
+| `full_disks_stay_full…` | Rightly changed | Extras could already pass a quota by an eighth. This load had made none. Both bounds are checked |
+| The deleted stories of spares at the first level, and of a node's unread copies | Their scenes are gone, but for one | No story now shows what becomes of the unlogged spares of 0.5.0, in a cluster that began with 0.4.0 |
+| Simulator: `a_shared_head_is_copied…` | **Weaker** | It counts runs that found a head and logged any extra, which need not be that head's. The stories in `racks` check the copy and its rack |
+| Oracle: a follower of an evicted block | **Wider**, with cause | It now excuses whatever the log has pinned, since a save pins the blocks before a pinned one. It takes the log's word for that, so a needless pin would excuse its block. The pins' oracle asks for no cause of a pin |
+| Oracle: a streaming load is one call | Rightly changed | It applies only to streams, for one second, and not after the client's own remove. `HeldStreams` shows that it can fail |
+| Simulator: steps, peers, and writes in parts | Stricter | They add a late round, chunks from another range, and parts. No seed or count was lowered |
+| Recorder: `needless declined` | **Wider**, with cause | A tenant that may evict is excused if the decline says that the block before is gone. The checker does not verify that. The simulator's steps do |
+| Recorder in CI | New | `--busy-machine` also allows needless declines and `UNAVAILABLE` in calm. So that stage checks safety, and not availability |
+| Recorder: groups, and the planted keep | Rightly changed | `CLEARED` counts as a remove and `UNLISTED` does not, and the self-test covers both. The new excuses apply only to the load of groups |
+| `released_keys.txt` | Rightly recorded, with a gap | The digests of a key and a chain are unchanged. vLLM's parts have new keys, so old and new layouts can't meet. By reading, SGLang's change only for pools that are split by head. The changelog names both. **The test does not read `vllm/tier/`,** so the tier's keys can change unnoticed |
+| vLLM's counts, times `PARTS` | As strict | They are still exact. The model of the fault tests keeps its objects' size |
+| vLLM's conversation in one rack | **Weaker** | A block that was put in the wrong rack passes if its extra is in the right one. It would also fail if every block had an extra in one other rack. Turning extras off would restore it |
+| vLLM's two ranks, lookups of a prefix, and fleet | As strict or stricter | The old scene needs `share_across_tp=False`. One lookup is allowed where 21 were |
+| Skips under SGLang 0.5 | No change under 1.0 | CI runs no 0.5, as the manual says. Three skipped tests guard against wrong windows, which need `experimental` there |
+| `a_fast_node_earns_more_lanes…` | **Weaker** | It turns ranges off. By its author's run, the default gives 14 lanes for 11, and no story checks that |
+| `a_tail_waits_at_the_client…` | Rightly changed | Nodes may keep a read 600 ms longer. The stories of when a load ends are unchanged |
+| A slow disk's late reads | **Weaker** in time, by the design | The problem may take 32 s to clear, where the old test allowed 9. It also checks the share of puts |
+| A lagging standby's queue, and an encrypted prefix's names | Stricter | The first watches for 60 s and not 5. The second checks the new `sizes` |
+| A doubled line in a cluster file | Rightly changed | Two groups are now valid, and one id twice is still refused |
+| The scripts of B2302 and B470, now stories | As strict | Both were run again: the idle tenant kept 270 of 270 objects, and the late save was `DECLINED` |
+| The scripts of B1805, B1932, B2100 and B2151, now stories | Narrower | The stories test each rule of the fix, and not the whole scene. Their authors ran the scripts on the fixes. Every script of an open bug is still run |
+| The handshake's fuzzer | Stricter | Too few inputs were accepted: 97 for a floor of 100. The floor stays. Each input is still tried as it is, and now also with its lengths repaired, and either counts |
+| The released messages | Stricter | It only gains lines, for what 0.5.0 added |
+| The RAM cache's folder, the mock peer, `next_release`, rigs and renames | As strict | Their assertions are unchanged |
+
+**One unchanged test failed once in 30 runs.** In `a_group_in_which_a_voter_was_replaced_opens_whole`, the first get after `resume` did not give its value. The test can't tell a miss from `UNAVAILABLE`, and the cause was not traced.
