@@ -167,6 +167,10 @@ class Cluster(LocalCluster):
         assert reply.returncode == 0, reply.stderr
         return [json.loads(line) for line in reply.stdout.splitlines()]
 
+    def runs(self):
+        """One extent of each run, for sums that must not grow when the masters make an extra copy."""
+        return list({(extent.get("group"), extent["object"]): extent for extent in self.extents()}.values())
+
     def objects(self):
         """What the engines have saved, each as its run and its place there."""
         return {(extent["object"], place) for extent in self.extents() for place in range(extent["blocks"])}

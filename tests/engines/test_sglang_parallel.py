@@ -29,8 +29,8 @@ def servers(cluster):
 
 
 def blocks_by_group(cluster):
-    extents = cluster.extents()
-    return [sum(extent["blocks"] for extent in extents if extent["group"] == group) for group in (0, 1)]
+    runs = cluster.runs()
+    return [sum(run["blocks"] for run in runs if run["group"] == group) for group in (0, 1)]
 
 
 def test_each_hits_what_the_other_saved(servers, cluster):

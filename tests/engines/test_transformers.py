@@ -74,7 +74,7 @@ def test_a_save_learns_that_its_keep_was_declined(cluster, options):
         # No block is shared with the other salt's. One more object asks to keep the blocks.
         new = cluster.objects() - before
         assert len(new) == 4
-        size = sum(extent["length"] for extent in cluster.extents() if (extent["object"], 0) in new)
+        size = sum(extent["length"] for extent in cluster.runs() if (extent["object"], 0) in new)
         assert cluster.kept_bytes(options["tenant"]) == size
         assert run(model, cache)[0] == run(model, cache, salt="brief")[0] == 384
 

@@ -12,7 +12,7 @@ from unittest import mock
 import numpy as np
 import pytest
 import torch
-from harness import byte_tokenizer, connector, tokens, vllm_environment, wait_for
+from harness import PARTS, byte_tokenizer, connector, tokens, vllm_environment, wait_for
 from inputs_review import assert_reviewed, vllm_inputs
 
 os.environ |= vllm_environment(threads=1)
@@ -369,7 +369,7 @@ def test_a_request_whose_endpoint_drops_its_limits_is_not_saved(tmp_path, option
 
 def test_a_servers_keep_covers_the_answer_and_later_turns_though_it_equals_the_ttl(tmp_path, options, cluster):
     def are_all_kept(chunks):
-        sizes = [it["length"] for it in cluster.extents() if it["object"] not in before and it["length"] > 10**5]
+        sizes = [it["length"] for it in cluster.runs() if it["object"] not in before and it["length"] > 10**5]
         return sum(sizes) > chunks * 300_000 and cluster.kept_bytes(options["tenant"]) >= sum(sizes)
 
     before = {extent["object"] for extent in cluster.extents()}
@@ -392,8 +392,8 @@ def test_a_servers_keep_covers_a_loaded_head_before_the_answer_ends(tmp_path, op
         # As if its keeps had ended. Each chunk is saved by itself, or one keep would cover their whole run.
         with mock.patch("kvkeep.adapter.store.Store._ask_to_keep") as ask:
             engine.ask(head := prompt_of(3))
-            wait_for(lambda: ask.call_count == 4, "the worker's keeps and the scheduler's", 30)
-        head_bytes = sum(extent["length"] for extent in cluster.extents() if extent["object"] not in before)
+            wait_for(lambda: ask.call_count == 3 * PARTS + 1, "the worker's keeps and the scheduler's", 30)
+        head_bytes = sum(extent["length"] for extent in cluster.runs() if extent["object"] not in before)
         engine.add(head + prompt_of(1), max_tokens=30)
         engine.step_until(lambda: any(it.num_output_tokens > 1 for it in engine.scheduler.running), steps=1)
         wait_for(lambda: cluster.kept_bytes(options["tenant"]) > head_bytes, "all four chunks to be kept", 30)
