@@ -72,7 +72,7 @@ def test_it_runs_without_the_cache_and_says_so(model, cluster, options, caplog):
         answer, _ = ask(llm, PROMPT)
         assert (len(answer), ask(llm, PROMPT)) == (4, (answer, 0))
         assert reasons(llm) == ["untested_release"]
-    assert re.search("WITHOUT THE CACHE. kvkeep is tested with vLLM 0.32.0, .*, and this is 0.99.0", caplog.text)
+    assert re.search("WITHOUT THE CACHE. kvkeep is tested with vLLM 0.31.0, .*, and this is 0.99.0", caplog.text)
     assert not cluster.objects()
     assert "kvkeep.vllm.connector" not in sys.modules
 
