@@ -137,6 +137,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Trying one history](trying-one-history.md) | What did an independent test of the new ids find? |
 | | [Trying the room rules](trying-the-room-rules.md) | What did one of eviction, copies and keeps find? |
 | | [Trying the contract](trying-the-contract.md) | What did one of the engines find? |
+| | [Trying large blocks and extras](trying-large-blocks-and-extras.md) | What did one of ranges, parts, streams and extra copies find? |
 | | [The changed tests of 0.6.0](review-of-changed-tests-0.6.0.md) | Are they as strict as those that they replace? |
 | | [Steady tests](steady-tests.md) | Why did tests fail by chance? |
 | | [Fuzzing the primary](fuzzing-the-primary.md) | What can a client, lender or node make a master do, and what stops a short cut? |

@@ -52,7 +52,7 @@ One change came later, and another model read it: the fuzzer's judge excuses a r
 
 ## After extra copies, groups and ranged reads
 
-Model-written, by a second reviewer who wrote none of the changes. It covers every existing test, oracle and checker that was changed or deleted from 149f4df8 to 6838954c, the engines' included.
+Model-written, by a second reviewer who wrote none of the changes. It covers every existing test, oracle and checker that was changed or deleted from 149f4df8 to 1b750e8d, the engines' included.
 Nothing was built for it. The runs used a debug build of 882b286c on a busy machine. A row that names no run was only read.
 
 **No change hid a wrong answer or a loss. One loss was found beside them, which no test covered: a large put evicted objects and left the extras.**
@@ -64,7 +64,8 @@ Four nodes of 96 MiB were 76% full of 2,901 objects of 100 KB, with no quota. A 
 | Yes | 30 of 1 MB | 19.0%, 15.6% | 0 |
 | Yes | 3 of 10 MB | 19.0%, 19.0% | **166 and 175**, in two runs |
 
-By reading, a put of over 64 times the disk's mean object goes straight to evicting whole windows, and that path drops no extras first.
+By reading, a put of over 64 times the disk's mean object goes straight to evicting whole windows, and that path dropped no extras first.
+[Another test](trying-large-blocks-and-extras.md) found the same. 906f36f2 drops them first and adds a story. The runs above were not repeated on it.
 
 ### The tests that turned extras off
 
@@ -112,6 +113,8 @@ CI checks this in the simulator's 240 seeds with extras, and has no such scripte
 | The scripts of B2302 and B470, now stories | As strict | Both were run again: the idle tenant kept 270 of 270 objects, and the late save was `DECLINED` |
 | The scripts of B1805, B1932, B2100 and B2151, now stories | Narrower | The stories test each rule of the fix, and not the whole scene. Their authors ran the scripts on the fixes. Every script of an open bug is still run |
 | The handshake's fuzzer | Stricter | Too few inputs were accepted: 97 for a floor of 100. The floor stays. Each input is still tried as it is, and now also with its lengths repaired, and either counts |
+| The engines' sums of a dump | As strict | They count each object once, so that an extra adds nothing. The count of keeps is still exact |
+| `they_shrink_no_share_of_an_idle_tenant` | New, and only on seeds that pass | The next three seeds are the open B2500, whose script must still show it |
 | The released messages | Stricter | It only gains lines, for what 0.5.0 added |
 | The RAM cache's folder, the mock peer, `next_release`, rigs and renames | As strict | Their assertions are unchanged |
 
