@@ -34,7 +34,7 @@ Four tenants filled the disks to 97%, while nodes were killed, frozen and forgot
 | Extras were taken from the room that quotas divide, so an idle tenant near its quota looked over its share | With quotas of 494 of 497 MiB it lost 3 and 4 blocks, and none with extras off. A story lost 16 objects on six seeds | Fixed: 3 on those seeds |
 | It still pays where it has more than its part of one disk | Those 3, on one seed. A small tenant's put evicted on a disk with no extras, while the others had 10 MB of them | Open, B2500 |
 
-Both fixes were checked by the master's stories, and not again on processes or in the simulator. Leaving extras out of a tenant's part of a disk changed nothing in the story by itself.
+Both fixes were checked by the master's stories and 14 of the simulator's 121 tests, and not again on processes. Leaving extras out of a tenant's part of a disk changed nothing in the story by itself.
 
 Two tries at B2500 failed. Taking the margin first from tenants that had saved in the last minute changed nothing. Beginning a put's search at a disk whose extras would do lost 5 in place of 3.
 The rule in `over_share` that ranks tenants by their parts of one disk puts an idle one before any that holds only the margin, so that is the next place to look.
