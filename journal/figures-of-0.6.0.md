@@ -1,0 +1,26 @@
+# Figures of 0.6.0
+
+Model-written. These are all the runs that were made for the targets of 0.6.0, before its tuning. **A figure in bold misses its target.**
+
+Each section ran on a fresh virtual machine of 32 AMD EPYC threads and 128 GiB that ran nothing else, with release builds and disk files in memory. Its host had other tenants.
+"Waited" is how many CPU seconds the machine's threads waited for the host's. Every byte that a replay read was checked, and none was wrong.
+
+A replay gives two shares: the bytes on time over those that a fault-free LRU cache would hit, and over those that the lookups found. A target applies to the lower one.
+
+## A lost or slow node
+
+This is the [scale model](../docs/benchmarks.md#capacity) with `--disk-size 3200MiB --duration 20s --rate 45 --no-control`, blocks of 2 MB and one copy asked for.
+0.5.0 (4de68609) and a5a7b3d7 took turns. The cells have the lower share, in percent, for seeds 9201, 9202 and 9203. It was the share of LRU's hits in every run.
+
+| Fault | 0.5.0 | a5a7b3d7 | Target |
+|---|---|---|---|
+| `--fault kill-node` | 97.6, 97.2, 97.0 | 99.5, **98.1**, **97.9** | 98.5 |
+| `--fault slow-node --slow-bandwidth 12MB` | 94.5, 88.3, 93.3 | **93.9**, **96.4**, **96.4** | 98.5 |
+| `--racks 4 --fault kill-rack` | 96.7, 96.8, 97.2 | **98.2**, **96.9**, **97.1** | 98.5 |
+| Waited, in each seed's three runs of about a minute | 92, 80, 107 | 267, 80, 63 | |
+
+All three targets are missed. A killed node costs about a point less than it did. The slow node gained on two seeds and lost on the first, when the host was busiest. A killed rack gained on one seed only.
+Nearly all of the loss is loads that were cut short, and at most 0.3 points are late bytes.
+
+The new code uses more CPU in these runs. With a killed node it took 10.0 to 14.2 cores, where 0.5.0 took 7.2 to 10.0. With a slow node it took 9.3 to 12.2, against 7.0 to 8.0.
+With a killed rack it took 6.1 to 8.7, against about 7. The median load was 1.5 to 16% longer in eight pairs of nine. Neither cost was traced.
