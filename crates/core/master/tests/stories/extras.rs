@@ -352,7 +352,6 @@ fn lost_by_an_idle_tenant(seed: u128, has_extras: bool) -> usize {
     with_copies(&mut stage, OTHER, 0..58, 0)
 }
 
-/// The next seed shows B2500.
 #[test]
 fn they_shrink_no_share_of_an_idle_tenant() {
     assert_eq!([0, 1, 2].map(|seed| lost_by_an_idle_tenant(seed, true)), [0; 3]);
@@ -363,8 +362,8 @@ fn without_them_an_idle_tenant_loses_nothing() {
     assert_eq!([0, 1, 2, 3, 4, 5].map(|seed| lost_by_an_idle_tenant(seed, false)), [0; 6]);
 }
 
+/// B2500.
 #[test]
-#[ignore = "B2500"]
 fn they_cost_an_idle_tenant_nothing_on_any_one_disk() {
     assert_eq!([3, 4, 5].map(|seed| lost_by_an_idle_tenant(seed, true)), [0; 3]);
 }
