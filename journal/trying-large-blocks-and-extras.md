@@ -2,7 +2,7 @@
 
 This entry is model-written, by a tester who wrote none of that code. All runs were on one busy machine, with three masters and four nodes as processes unless it says otherwise.
 
-**Found:** no wrong byte and no old value. Extra copies cost objects in three ways. Two are fixed, and B2500 is open.
+**Found:** no wrong byte and no old value. Extra copies cost objects in three ways. All are fixed.
 
 ## Large blocks
 
@@ -32,12 +32,12 @@ Four tenants filled the disks to 97%, while nodes were killed, frozen and forgot
 |---|---|---|
 | A put of over 64 times the mean object evicted windows beside extras | Three puts of 16 MiB cost 108 to 208 of 2,000 objects, with over 30 MiB of extras left | Fixed: it drops extras first, if they would do |
 | Extras were taken from the room that quotas divide, so an idle tenant near its quota looked over its share | With quotas of 494 of 497 MiB it lost 3 and 4 blocks, and none with extras off. A story lost 16 objects on six seeds | Fixed: 3 on those seeds |
-| It still pays where it has more than its part of one disk | Those 3, on one seed. A small tenant's put evicted on a disk with no extras, while the others had 10 MB of them | Open, B2500 |
+| It still pays where it has more than its part of one disk | Those 3, on one seed. A small tenant's put evicted on a disk with no extras, while the others had 10 MB of them | B2500. A disk on which an idle tenant would pay is tried last while others have extras, and evicts nothing ahead of need |
 
 Both fixes were checked by the master's stories and 14 of the simulator's 121 tests, and not again on processes. Leaving extras out of a tenant's part of a disk changed nothing in the story by itself.
 
 Two tries at B2500 failed. Taking the margin first from tenants that had saved in the last minute changed nothing. Beginning a put's search at a disk whose extras would do lost 5 in place of 3.
-The rule in `over_share` that ranks tenants by their parts of one disk puts an idle one before any that holds only the margin, so that is the next place to look.
+Sheltering every idle tenant, as while a node is away, ended it but declined the puts that needed a small host which one such tenant filled. The fix that stayed loses none on all twelve of the story's patterns, six of which it had not seen.
 
 Also seen: with extras, `status` shows a compression of up to 1.25 for tenants whose bytes are random.
 
