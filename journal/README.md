@@ -146,6 +146,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Mooncake](mooncake.md) | Which of its settings make a fair comparison? |
 | | [Capacity beside Mooncake](capacity-beside-mooncake.md) | What does each carry, and what is left past capacity? |
 | | [The figures of 0.4.0](figures-of-0.4.0.md) | Which figures held on new seeds and an idle machine? |
+| | [The figures of 0.6.0](figures-of-0.6.0.md) | Which targets are met on an idle machine, beside 0.5.0? |
 | | [The fall since c63b927](fall-since-c63b927.md) | Which commit deepened the collapse past capacity? |
 | | [Audit](audit.md) | Do recorded histories bear the promises out? |
 | | [Earlier scripts on 0.4.0](earlier-scripts-on-0.4.0.md) | Do the faults that earlier testers found still show? |

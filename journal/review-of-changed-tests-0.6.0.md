@@ -52,7 +52,7 @@ One change came later, and another model read it: the fuzzer's judge excuses a r
 
 ## After extra copies, groups and ranged reads
 
-Model-written, by a second reviewer who wrote none of the changes. It covers every existing test, oracle and checker that was changed or deleted from 149f4df8 to 1b750e8d, the engines' included.
+Model-written, by a second reviewer who wrote none of the changes. It covers every existing test, oracle and checker that was changed or deleted from 149f4df8 to 4b646b59, the engines' included.
 Nothing was built for it. The runs used a debug build of 882b286c on a busy machine. A row that names no run was only read.
 
 **No change hid a wrong answer or a loss. One loss was found beside them, which no test covered: a large put evicted objects and left the extras.**
@@ -114,7 +114,7 @@ CI checks this in the simulator's 240 seeds with extras, and has no such scripte
 | The scripts of B1805, B1932, B2100 and B2151, now stories | Narrower | The stories test each rule of the fix, and not the whole scene. Their authors ran the scripts on the fixes. Every script of an open bug is still run |
 | The handshake's fuzzer | Stricter | Too few inputs were accepted: 97 for a floor of 100. The floor stays. Each input is still tried as it is, and now also with its lengths repaired, and either counts |
 | The engines' sums of a dump | As strict | They count each object once, so that an extra adds nothing. The count of keeps is still exact |
-| `they_shrink_no_share_of_an_idle_tenant` | New, and only on seeds that pass | The next three seeds are the open B2500, whose script must still show it |
+| B2500's script | As strict | It only ran an ignored story, which CI now runs with the same seeds and limit |
 | The released messages | Stricter | It only gains lines, for what 0.5.0 added |
 | The RAM cache's folder, the mock peer, `next_release`, rigs and renames | As strict | Their assertions are unchanged |
 
