@@ -24,3 +24,27 @@ Nearly all of the loss is loads that were cut short, and at most 0.3 points are 
 
 The new code uses more CPU in these runs. With a killed node it took 10.0 to 14.2 cores, where 0.5.0 took 7.2 to 10.0. With a slow node it took 9.3 to 12.2, against 7.0 to 8.0.
 With a killed rack it took 6.1 to 8.7, against about 7. The median load was 1.5 to 16% longer in eight pairs of nine. Neither cost was traced.
+
+## A roll, and three faults at once
+
+These ran at 34693456 with the same flags, on seeds 9204, 9205 and 9206. 0.5.0's benchmark has neither fault. The machine waited 11, 6 and 15 s over each seed's runs, here and in the next section.
+
+| Fault | Of LRU's hits | Of the bytes found | Target |
+|---|---|---|---|
+| `--fault roll`, in which nodes announce their stop | 99.6, 99.7, not run | 99.9, 99.9, not run | 98.5 |
+| `--fault compound --slow-bandwidth 12MB` | 98.0, **97.3**, **95.3** | 99.1, 99.4, **96.8** | 98 |
+
+A replay with a roll took 259 and 272 s, which left no time for the third seed. An announced roll is slow, so each node's 3 s away are a small part of what is scored.
+
+## Capacity with blocks of 2 to 40 MB
+
+This is the scale model through a killed primary, with TLS and `--duration 30s --no-control --tenants 3 --tenant-skew 0 --tenant-block-sizes 2MB,8MB,40MB`, at 72 requests a second and at 34693456.
+
+| Seed | Of LRU's hits | Of the bytes found | Of those found, by tenant: 2, 8 and 40 MB | GB/s on time |
+|---|---|---|---|---|
+| 9204 | 95.3 | 95.4 | 99.1, 96.2, 87.7 | 2.49 |
+| 9205 | 96.5 | 96.1 | 98.4, 95.6, 94.0 | 2.86 |
+| 9206 | 95.4 | 95.6 | 99.3, 96.3, 88.9 | 2.77 |
+
+The target of 72 is met, with 0.3 points to spare on the worst seed. The tenant with blocks of 40 MB is under 95% on every seed. Of the bytes that were late or cut, 82 to 87% had waited longest for a node's link.
+Those links were 65 to 68% used. [Earlier runs](ranged-reads.md) of 20 s, on other seeds and with wider stripes, had 97.0 to 98.9%.
