@@ -1,9 +1,9 @@
 # Figures of 0.6.0
 
-Model-written. These are all the runs that were made for the targets of 0.6.0, before its tuning. **A figure in bold misses its target.**
+Model-written. These are runs for the targets of 0.6.0, before its tuning, and none was left out. **A figure in bold misses its target.**
 
-Each section ran on a fresh virtual machine of 32 AMD EPYC threads and 128 GiB that ran nothing else, with release builds and disk files in memory. Its host had other tenants.
-"Waited" is how many CPU seconds the machine's threads waited for the host's. Every byte that a replay read was checked, and none was wrong.
+Each commit was measured on a fresh virtual machine of 32 AMD EPYC threads and 128 GiB that ran nothing else, with release builds and disk files in memory. Its host had other tenants.
+"Waited" is how many CPU seconds the machine's threads waited for the host's. Every byte that a replay of kvkeep read was checked, and none was wrong.
 
 A replay gives two shares: the bytes on time over those that a fault-free LRU cache would hit, and over those that the lookups found. A target applies to the lower one.
 
@@ -31,10 +31,10 @@ These ran at 34693456 with the same flags, on seeds 9204, 9205 and 9206. 0.5.0's
 
 | Fault | Of LRU's hits | Of the bytes found | Target |
 |---|---|---|---|
-| `--fault roll`, in which nodes announce their stop | 99.6, 99.7, not run | 99.9, 99.9, not run | 98.5 |
+| `--fault roll`, in which nodes announce their stop | 99.6, 99.7, 99.6 | 99.9, 99.9, 100.0 | 98.5 |
 | `--fault compound --slow-bandwidth 12MB` | 98.0, **97.3**, **95.3** | 99.1, 99.4, **96.8** | 98 |
 
-A replay with a roll took 259 and 272 s, which left no time for the third seed. An announced roll is slow, so each node's 3 s away are a small part of what is scored.
+The third roll ran later, at 86194ffe and on another machine. The first two replays with a roll took 259 and 272 s. An announced roll is slow, so each node's 3 s away are a small part of what is scored.
 
 ## Capacity with blocks of 2 to 40 MB
 
@@ -48,3 +48,37 @@ This is the scale model through a killed primary, with TLS and `--duration 30s -
 
 The target of 72 is met, with 0.3 points to spare on the worst seed. The tenant with blocks of 40 MB is under 95% on every seed. Of the bytes that were late or cut, 82 to 87% had waited longest for a node's link.
 Those links were 65 to 68% used. [Earlier runs](ranged-reads.md) of 20 s, on other seeds and with wider stripes, had 97.0 to 98.9%.
+
+## Higher rates, and Mooncake
+
+These ran at 86194ffe for 30 s through a killed primary, on seed 9207. A rate must pass on every seed, so no more were run after a miss.
+
+| Blocks | Requests a second | Of LRU's hits | Of the bytes found | GB/s on time | Cores |
+|---|---|---|---|---|---|
+| 2 to 40 MB | 85 | 89.0 | 90.0 | 3.17 | 19.2 |
+| 2 MB | 100, the target | **90.7** | **93.7** | 4.45 | 24.2 |
+
+So capacity with blocks of 2 to 40 MB lies between 72 and 85, from two commits on two machines. The target of 100 is missed on this seed. An [earlier run](ranged-reads.md) of 20 s passed on another.
+The machine waited 182 s in the 265 s of these two runs and the one below, which may have cost them some points.
+
+**Mooncake Store 0.3.15 with `hp_tcp` has no figure, so the ratio of 3.3 is not measured.** This command gave no result and no error:
+
+```sh
+benchmarks/capacity.py measure mooncake=22, -- --duration=30s --seed=9207 --tenants=3 --tenant-skew=0 --tenant-block-sizes=2MB,8MB,40MB
+```
+
+By the elapsed time, it reached the limit of 120 s that it was given, where kvkeep's replay takes 72 s. Whether it was slow or stuck is not known, and it says nothing of Mooncake's capacity.
+It ran just before the two runs above, and nothing checked that all of its processes had ended. Repeat all three, with a longer limit.
+
+## The masters' saves
+
+Each row is one run of `kvkeep bench fleet saves --dir /dev/shm` at 86194ffe, with its three timings of 5 s. There is one master for each group, with stub disks and no TLS. The machine waited 17 s in all.
+No save was refused, and the latest saves were all found. The first primary's core thread took a whole core in every row.
+
+| Flags | A second, in each timing | Target |
+|---|---|---|
+| `--groups 8 --records 120000000 --racks 40 --copies 2` | 665,000, 663,000 and 617,000 puts | 240,000 |
+| `--groups 8 --records 16000000 --racks 40 --chain 1 --run-blocks 24` | 6.5, 5.7 and 5.9 million blocks | 3 million |
+| `--records 8000000 --racks 20 --keep 1` | 84,300, 85,000 and 81,400 kept puts | 80,000 |
+
+All three targets are met in these single runs, the last one narrowly. The cold start was not run.
