@@ -58,7 +58,7 @@ These ran at 86194ffe for 30 s through a killed primary, on seed 9207. A rate mu
 | 2 to 40 MB | 85 | 89.0 | 90.0 | 3.17 | 19.2 |
 | 2 MB | 100, the target | **90.7** | **93.7** | 4.45 | 24.2 |
 
-So capacity with blocks of 2 to 40 MB lies between 72 and 85, from two commits on two machines. The target of 100 is missed on this seed. An [earlier run](ranged-reads.md) of 20 s passed on another.
+So capacity with blocks of 2 to 40 MB lies between 72 and 85, from two commits on two machines. The target of 100 is missed on this seed. An earlier run of 20 s, at 78dea9f4 and on another seed, had 96.4 and 99.2%.
 The machine waited 182 s in the 265 s of these two runs and the one below, which may have cost them some points.
 
 **Mooncake Store 0.3.15 with `hp_tcp` has no figure, so the ratio of 3.3 is not measured.** This command gave no result and no error:
