@@ -25,3 +25,13 @@ Independent tests of 0.5.0 (model-run) saw each of these once, or found it by re
 | K55, a get of 110,000 keys that ran out of time | One of 90,000 keys took 10 to 12 s with a node down |
 | K56, a save that waited 5 s at a quota | On a slow link none took over 0.91 s |
 | A drained disk held 26 blocks again after its node restarted | It adopts its old copies while the new ones are away, and then drains again. Nothing is lost: `a_drained_disk_serves_its_old_copies_only_while_the_new_ones_are_away` |
+
+## After groups, extra copies and ranged reads
+
+The last checks of 4b646b59 were two runs of the recorder, with 1.5 million answers under 248 faults, and 1,200 new seeds of the simulator. None gave a wrong value or lost an object.
+
+| Check | Lead |
+|---|---|
+| `record.py --mode strict --seed 2402` | One object of 3,317 had both of its copies in one rack, after 18 s of calm. It may be an extra copy that was made while other racks were away. It is not traced |
+| The same run | The checker called one decline needless. The block before it had been removed a second earlier, so the decline was right, and the checker should allow it |
+| `a_group_in_which_a_voter_was_replaced_opens_whole` | It failed once in 30 runs on a busy machine, at the first get after `resume`. The test can't tell a miss from `UNAVAILABLE` |
