@@ -109,7 +109,7 @@ impl<'a> Replay<'a> {
         outcome.load_ended = loaded.ended.saturating_duration_since(self.driver.start());
         (outcome.cut_short, outcome.needed_victim) = (loaded.cut_short, loaded.needed_victim);
         outcome.found_bytes = sizes[..loaded.found].iter().sum::<usize>() as u64;
-        outcome.waits = loaded.waits;
+        (outcome.waits, outcome.gap) = (loaded.waits, loaded.gap);
         outcome.hit_blocks = hits as u64;
         outcome.hit_bytes = sizes[..hits].iter().sum::<usize>() as u64;
         let checks = values().zip(&buffers[..hits]).map(|(value, buffer)| self.bodies.wrong_bytes(value, buffer));

@@ -5,6 +5,7 @@ mod buffers;
 mod clients;
 mod drive;
 mod fault;
+mod gaps;
 mod links;
 mod losses;
 mod pass;
@@ -92,6 +93,7 @@ fn replay(args: &Args, bodies: &Bodies) -> anyhow::Result<Report> {
         lru_hit_bytes: lru[warmup..].iter().sum(),
         on_time_share: Share::of(outcomes, &lru[warmup..]),
         lost_bytes: Losses::of(&requests, &measured.outcomes, &lru, warmup),
+        gaps: gaps::rows(&requests, &measured.outcomes, &lru, warmup, measured.struck.map(|it| it.sent)),
         time_spent: TimeSpent::of(outcomes),
         on_time_share_of_own_hits: control.as_ref().map(|control| Share::of(outcomes, &own_hits(control)[warmup..])),
         without_fault: control.as_ref().map(|control| Totals::of(&control.outcomes[warmup..])),

@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use crate::{
     fault::Fault,
+    gaps,
     links::{AllLinks, Links, Use},
     losses::Losses,
     score::{ByNeed, Part, Resumed, Second, Share, Times, Totals},
@@ -19,6 +20,8 @@ use crate::{
     surge::SurgeReport,
     time_spent::TimeSpent,
 };
+
+const GAPS_SHOWN: usize = 5;
 
 #[derive(Serialize)]
 pub struct Report {
@@ -30,6 +33,7 @@ pub struct Report {
     /// Against a fault-free LRU cache of the same size. It is above 1 where eviction here does better than that.
     pub on_time_share: Share,
     pub lost_bytes: Losses,
+    pub gaps: Vec<gaps::Row>,
     pub time_spent: Option<TimeSpent>,
     /// Against all that kvkeep hit, on time or not, in the pass without the fault.
     pub on_time_share_of_own_hits: Option<Share>,
@@ -143,6 +147,9 @@ impl Report {
         let lost = self.lost_bytes.named().into_iter().filter(|(_, bytes)| *bytes > 0 && self.lru_hit_bytes > 0);
         let lost: Vec<_> = lost.map(|(cause, bytes)| format!("{:.2}% {cause}", of_lru(bytes))).collect();
         rows.extend((!lost.is_empty()).then(|| ("lost of LRU's", lost.join(", "))));
+        rows.extend(self.gaps.iter().take(GAPS_SHOWN).map(|gaps::Row { when, why, block, bytes, .. }| {
+            ("cut short", format!("{:.2}% {when}, as {why}, at a block {block}", of_lru(*bytes)))
+        }));
         rows.extend(self.time_spent.iter().flat_map(TimeSpent::rows));
         if let Some(ByNeed { needed_it, others }) = self.fault.as_ref().and_then(|fault| fault.by_need.as_ref()) {
             for (name, times) in [("needed it", needed_it), ("did not", others)] {

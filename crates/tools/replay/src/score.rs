@@ -8,6 +8,8 @@ use kvkeep::Waits;
 use kvkeep_cluster::percentile;
 use serde::Serialize;
 
+use crate::gaps::Gap;
+
 /// What every load may take, besides the time for its bytes.
 pub const LEAST_ALLOWED: Duration = Duration::from_millis(100);
 
@@ -40,6 +42,7 @@ pub struct Outcome {
     pub shed_blocks: u64,
     /// The prefix ended at a block that was unavailable, rather than at a miss.
     pub cut_short: bool,
+    pub gap: Gap,
     /// Known only in a replay that strikes a node.
     pub needed_victim: bool,
     /// Spent on spoiling buffers, and on making and checking bodies.

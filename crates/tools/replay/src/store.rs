@@ -12,7 +12,7 @@ use anyhow::{Result, bail};
 use kvkeep::{Answer, Choice, Client, Completion, Error, Operation, Origin, PutOptions, Status, Waits};
 use kvkeep_cluster::Worker;
 
-use crate::{Args, Key, score::LEAST_ALLOWED, victim::Victim};
+use crate::{Args, Key, gaps::Gap, score::LEAST_ALLOWED, victim::Victim};
 
 /// As in python/kvkeep/adapter/staging.py.
 const LANES: usize = 8;
@@ -26,6 +26,7 @@ pub struct Loaded {
     pub ended: Instant,
     /// The prefix ended at a block that was unavailable, rather than at a miss.
     pub cut_short: bool,
+    pub gap: Gap,
     pub needed_victim: bool,
     /// Of each hit, if the store says.
     pub origins: Vec<Origin>,
@@ -42,6 +43,7 @@ impl Loaded {
             hits,
             ended: Instant::now(),
             cut_short,
+            gap: Gap::default(),
             needed_victim: false,
             origins: Vec::new(),
             waits: Waits::default(),
@@ -122,7 +124,8 @@ fn stream(client: &Client, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Lo
         }
     }
     let loaded = Loaded::ending_now(found, origins.len(), gap.as_ref().is_some_and(is_unavailable));
-    Ok(Loaded { origins, waits, ..loaded })
+    let copies = prefix.locations().get(loaded.hits).map_or(0, |at| at.copies.len());
+    Ok(Loaded { origins, waits, gap: Gap { cause: gap.and_then(|gap| gap.cause), copies }, ..loaded })
 }
 
 impl Store for Kvkeep {
