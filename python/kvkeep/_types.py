@@ -125,6 +125,7 @@ class Request(NamedTuple):
     prefix: Prefix | None = None
     first: int = 0
     group: int | None = None
+    key_space: str | None = None
 
 
 RawAnswer: TypeAlias = tuple[int, int, str | None, int]

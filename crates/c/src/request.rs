@@ -60,7 +60,7 @@ impl Request {
         operation.timeout = seconds("timeout", self.timeout)?;
         operation.recompute_rate = Some(kvkeep::recompute_rate(self.recompute_rate)?).filter(|rate| *rate > 0);
         let copies = self.copies.max(1).try_into().unwrap_or(0);
-        operation.options = Some(PutOptions { copies, ttl: seconds("ttl", self.ttl)?, pin: self.pin });
+        operation.options = Some(PutOptions { copies, ttl: seconds("ttl", self.ttl)?, pin: self.pin, key_space: None });
         operation.keep = seconds("keep", self.keep)?;
         (operation.skipped, operation.expected_bytes) = (self.skipped, self.expected_bytes);
         if kind == Kind::ReadPrefix {

@@ -130,8 +130,12 @@ fn is_standard_stream(file: &Path) -> bool {
 
 pub fn put(args: PutArgs) -> anyhow::Result<()> {
     let body = read(&args.file).with_context(|| format!("cannot store {}", args.file.display()))?;
-    let client =
-        args.key.client_of_one_group()?.with_options(PutOptions { copies: args.copies, ttl: args.ttl, pin: args.pin });
+    let client = args.key.client_of_one_group()?.with_options(PutOptions {
+        copies: args.copies,
+        ttl: args.ttl,
+        pin: args.pin,
+        key_space: None,
+    });
     let answer = client.with_keep(args.keep).put(args.key.key.as_bytes(), &body)?;
     args.key.conclude(Answer { size: body.len() as u64, ..answer })
 }

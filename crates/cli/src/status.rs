@@ -205,21 +205,27 @@ fn render(status: &ClusterStatus, groups: &[GroupView], most_rows: usize) -> Str
             size(tenant.keep_limit),
         ]
     }));
-    let mut key_spaces = vec![header("KEY-SPACE TENANT MODEL WORKERS HIT-RATE")];
+    let mut key_spaces = vec![header("KEY-SPACE TENANT MODEL WORKERS HIT-RATE USED")];
     let mut splits = Vec::new();
     for tenant in &status.tenants {
-        for KeySpaceStatus { key_space: KeySpace { model, id }, workers, recent, of_model } in &tenant.key_spaces {
+        for KeySpaceStatus { key_space: KeySpace { model, id }, workers, recent, of_model, used } in &tenant.key_spaces
+        {
             key_spaces.push(vec![
                 id.clone(),
                 tenant.label(),
                 model.clone(),
                 workers.to_string(),
                 share(recent.hit_rate()),
+                size(*used),
             ]);
             if *of_model > 1 {
                 let whose = format!("{}'s workers for {model}", tenant.label());
                 splits.push(vec![format!("note: {whose} have {of_model} key spaces, which share no blocks.")]);
             }
+        }
+        if !tenant.key_spaces.is_empty() && tenant.unlisted_bytes() > 0 {
+            let cells = ["(none)", &tenant.label(), "-", "-", "-", &size(tenant.unlisted_bytes())];
+            key_spaces.push(cells.map(str::to_owned).into());
         }
     }
     splits.dedup();

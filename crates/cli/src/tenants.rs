@@ -5,7 +5,8 @@ use std::{sync::mpsc, thread, time::Duration};
 use anyhow::{bail, ensure};
 use kvkeep_protocol::{
     TenantId,
-    admin::{AdminRequest, ClusterStatus, NamespaceState, TenantStatus},
+    admin::{ClusterStatus, NamespaceState, TenantStatus},
+    key_spaces::{KeySpace, KeySpaceTag},
     limits::MAX_TENANT_BYTES,
 };
 use kvkeep_units::parse_size;
@@ -49,7 +50,10 @@ pub struct PurgeArgs {
     operator: OperatorArgs,
     #[arg(value_parser = parse_tenant)]
     tenant: String,
-    /// Go on even if the cluster knows no such tenant, to erase bytes that it has no record of
+    /// Only the objects of this key space, by the id that `kvkeep status` lists
+    #[arg(long, value_name = "ID", value_parser = parse_key_space)]
+    key_space: Option<String>,
+    /// Go on even if the cluster knows no such tenant or key space, to erase bytes that it has no record of
     #[arg(long)]
     force: bool,
 }
@@ -70,6 +74,11 @@ fn parse_tenant(name: &str) -> Result<String, kvkeep_net::Error> {
         1..=MAX_TENANT_BYTES => Ok(name.into()),
         length => Err(kvkeep_net::Error::TenantName(length)),
     }
+}
+
+/// An empty variable in a script must not pass for an id.
+fn parse_key_space(id: &str) -> Result<String, String> {
+    KeySpace { model: id.into(), id: id.into() }.check().map(|()| id.into())
 }
 
 /// What each group says of the tenant.
@@ -117,22 +126,50 @@ pub fn purge(args: PurgeArgs) -> anyhow::Result<()> {
          what a tenant that is no longer listed may have left, add --force",
         args.tenant
     );
+    let purged = match &args.key_space {
+        None => parts.iter().map(|tenant| tenant.used).sum(),
+        Some(key_space) => check_key_space(&parts, key_space, args.force)?,
+    };
+    let tag = args.key_space.as_deref().map(KeySpaceTag::of);
     let patient = Reach { timeout: LONGEST_PURGE, ..args.operator.reach() };
     // The masters must be told the list that this purge goes by, even if the file gains a group meanwhile.
     let list = groups.list.clone().without_file();
     let problems = kvkeep_cluster::in_parallel(groups.members, |Member { mut operator, .. }| {
         let mut patient = patient.open(&list, operator.group)?;
         let (sender, answer) = mpsc::channel();
-        thread::spawn(move || sender.send(patient.request(AdminRequest::Purge(id))));
+        thread::spawn(move || {
+            sender.send(patient.admin.purge(id, tag, LONGEST_PURGE).map(drop).map_err(|error| patient.explain(error)))
+        });
         wait_while_erasing(&mut operator, &answer)?;
         // The purge has taken effect, whether or not this can be asked.
         Ok(operator.status().map(|status| status.problems).unwrap_or_default())
     })?;
-    output::line(format_args!("purged {}", size(parts.iter().map(|tenant| tenant.used).sum())))?;
+    output::line(format_args!("purged {}", size(purged)))?;
     for unfinished in problems.iter().flatten().filter(|problem| problem.kind == "purge_unfinished") {
         eprintln!("{} It does so when it is back in service, and its index can be read.", unfinished.message);
     }
     Ok(())
+}
+
+/// Gives the bytes that the key space holds, in all groups.
+fn check_key_space(parts: &[TenantStatus], id: &str, is_forced: bool) -> anyhow::Result<u64> {
+    let all = || parts.iter().flat_map(|tenant| &tenant.key_spaces);
+    let named = || all().filter(|it| it.key_space.id == id);
+    ensure!(
+        named().next().is_some() || is_forced,
+        "the tenant has no key space {id:?}, so nothing was purged. `kvkeep status` lists them. To erase what a key space \
+         that is no longer listed may have left, add --force"
+    );
+    if let Some(twin) = all().find(|it| it.key_space.id != id && it.key_space.tag() == KeySpaceTag::of(id)) {
+        ensure!(is_forced, "{:?} has the same digest, and would go too. To purge both, add --force", twin.key_space.id);
+    }
+    if named().any(|it| it.workers > 0) {
+        output::note("Workers have used this key space in the last 15 s. What they save from now on stays.");
+    }
+    if let bytes @ 1.. = parts.iter().map(TenantStatus::unlisted_bytes).sum() {
+        output::note(format_args!("{} of the tenant's objects are in no listed key space, and stay.", size(bytes)));
+    }
+    Ok(named().map(|it| it.used).sum())
 }
 
 /// Overwriting a large drive takes minutes, so the timeout counts only while no disk is at it.

@@ -3,7 +3,7 @@
 
 use std::{iter, time::Instant};
 
-use kvkeep::{Answer, Chosen, Kind, Operation, Origin, PutOptions};
+use kvkeep::{Answer, Chosen, KeySpaceTag, Kind, Operation, Origin, PutOptions};
 use pyo3::{
     exceptions::PyTypeError,
     intern,
@@ -69,7 +69,9 @@ impl<'py> Request<'py> {
         if kind.stores_buffers() {
             let copies: i64 = field!("copies", "an int");
             let (ttl, pin) = (seconds("ttl", field!("ttl", SECONDS))?, field!("pin", "True or False"));
-            operation.options = Some(PutOptions { copies: copies.try_into().unwrap_or(0), ttl, pin });
+            let key_space: Option<String> = field!("key_space", "a str");
+            let key_space = key_space.as_deref().map(KeySpaceTag::of);
+            operation.options = Some(PutOptions { copies: copies.try_into().unwrap_or(0), ttl, pin, key_space });
             // `True` would pass for one second.
             if field!("keep").is_instance_of::<PyBool>() {
                 return Err(mistyped("keep", SECONDS, &field!("keep")));

@@ -29,7 +29,7 @@ impl Catalog {
             && lie_apart_within(&held.extents, mounted.disk.geometry.data)
             && mounted.owner.is_none_or(|owner| owner == held.tenant)
             && held.generation.epoch() <= self.epoch()
-            && held.generation >= self.tenant(record.tenant).purged_below
+            && !self.is_purged(held.tenant, record.object, held.generation)
             && !mounted.forgetting
             && self.copies(name).all(agrees)
     }

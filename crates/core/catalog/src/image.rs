@@ -25,6 +25,7 @@ use crate::{
     former_tenants::FormerTenants,
     groups::Groups,
     history::History,
+    key_spaces::{KeySpacePurges, KeySpaces},
     legacy::OldPins,
     levels::Levels,
     pages::FrozenPage,
@@ -41,6 +42,7 @@ pub struct Frozen {
     pub mounted: Mounted,
     pub(crate) pages: Vec<FrozenPage>,
     pub(crate) tenants: FrozenTenants,
+    pub(crate) key_space_purges: KeySpacePurges,
     pub(crate) clock_unix_s: u32,
 }
 
@@ -60,7 +62,9 @@ impl Frozen {
 
     /// As [`Catalog::is_dead`] was at that moment.
     pub fn is_dead(&self, record: &Record) -> bool {
-        record.is_dead(self.clock_unix_s, self.tenants[usize::from(record.tenant.0)].1)
+        let (tenant, purged_below) = self.tenants[usize::from(record.tenant.0)];
+        record.is_dead(self.clock_unix_s, purged_below)
+            || self.key_space_purges.kill(tenant, record.object, record.generation)
     }
 
     /// How a command would name this record.
@@ -108,6 +112,7 @@ pub struct Image {
     extras: Extras,
     shortfall: Shortfall,
     groups: Groups,
+    key_spaces: KeySpaces,
     pub(crate) pins: Shards,
     pub(crate) namespaces: Vec<Frozen>,
     pub(crate) runs: TablePages,
@@ -189,6 +194,9 @@ impl Image {
         if self.levels.snapshot_version() >= Groups::VERSION {
             self.groups.serialize(out)?;
         }
+        if self.levels.snapshot_version() >= KeySpaces::VERSION {
+            self.key_spaces.serialize(out)?;
+        }
         Ok(())
     }
 
@@ -256,6 +264,7 @@ impl Catalog {
             extras: self.extras.clone(),
             shortfall: self.shortfall.clone(),
             groups: self.groups.clone(),
+            key_spaces: self.key_spaces.clone(),
             pins: self.pins.shards.clone(),
             namespaces,
             runs: TablePages::default(),

@@ -51,7 +51,9 @@ impl Unapplied {
     pub fn add(&mut self, command: &Command) {
         match *command {
             Command::Clock(ClockCommand::Clock(unix_s)) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
-            Command::Tenant(TenantCommand::Purge { tenant, .. }) => _ = self.purged.insert(tenant),
+            Command::Tenant(TenantCommand::Purge { tenant, .. } | TenantCommand::PurgeKeySpace { tenant, .. }) => {
+                _ = self.purged.insert(tenant)
+            }
             Command::Term(TermCommand::Recover)
             | Command::Witness(WitnessCommand::Doubt { .. })
             | Command::Witness(WitnessCommand::HistoryLost { .. })

@@ -15,6 +15,8 @@ pub(crate) struct Unasked {
     with_surplus: BTreeSet<(TenantNumber, KeyDigest)>,
     by_tenant: ByTenant,
     of_sole_by_tenant: ByTenant,
+    /// The sizes that their writers gave.
+    uncompressed: ByTenant,
     records: u64,
 }
 
@@ -22,6 +24,11 @@ impl Catalog {
     /// The bytes that count toward the tenant's quota.
     pub fn counted_bytes(&self, tenant: TenantNumber) -> u64 {
         self.tenant(tenant).used - self.unasked_of(tenant).bytes
+    }
+
+    /// The same copies' sizes, as their writers gave them.
+    pub fn counted_uncompressed(&self, tenant: TenantNumber) -> u64 {
+        self.tenant(tenant).uncompressed - self.unasked.uncompressed.of(tenant).bytes
     }
 
     /// Each copy counts as one extent.
@@ -89,6 +96,10 @@ impl Catalog {
         let amount = |copies| Amount { bytes: copies * record.footprint(), extents: copies };
         self.unasked.by_tenant.count(record.tenant, amount(now), Amount::plus);
         self.unasked.by_tenant.count(record.tenant, amount(before), Amount::less);
+        let size = |copies| Amount { bytes: copies * record.size(), extents: copies };
+        self.unasked.uncompressed.count(record.tenant, size(now), Amount::plus);
+        self.unasked.uncompressed.count(record.tenant, size(before), Amount::less);
+        self.key_space_bytes.count(record, before as i64 - now as i64);
         if record.copies_asked() == 1 {
             self.unasked.of_sole_by_tenant.count(record.tenant, amount(now), Amount::plus);
             self.unasked.of_sole_by_tenant.count(record.tenant, amount(before), Amount::less);

@@ -144,11 +144,13 @@ pub struct PutOptions {
     pub ttl: Option<Duration>,
     /// Asks eviction to spare the object, within the cluster's bound on pins.
     pub pin: bool,
+    /// The key space under which the object is counted and purged. By default, the one that its client has named.
+    pub key_space: Option<kvkeep_protocol::key_spaces::KeySpaceTag>,
 }
 
 impl Default for PutOptions {
     fn default() -> Self {
-        Self { copies: 1, ttl: None, pin: false }
+        Self { copies: 1, ttl: None, pin: false, key_space: None }
     }
 }
 

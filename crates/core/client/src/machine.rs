@@ -253,7 +253,8 @@ impl Machine {
             Call::Read { location, capacity, ends_a_get } => {
                 Box::new(Load::at(&self.process.with(&mut self.groups[group]), terms, location, capacity, ends_a_get))
             }
-            Call::Put { keys, skipped, beside, sizes, prefix, options, keep } => {
+            Call::Put { keys, skipped, beside, sizes, prefix, mut options, keep } => {
+                options.key_space = options.key_space.or_else(|| self.groups[0].tally.key_space().map(KeySpace::tag));
                 self.process.largest_block = sizes.iter().copied().fold(self.process.largest_block, u64::max);
                 let chain = Chain::new(keys, skipped, beside, sizes, prefix);
                 match keep {

@@ -241,7 +241,8 @@ impl Save {
             let next = self.waiting.first().copied().filter(|_| refills && self.reserved_bytes < WINDOW_BYTES);
             let Some(index) = restarted.pop().or(next.filter(fits)) else { break };
             self.waiting.remove(&index);
-            self.run(index).object = cx.new_object();
+            let object = cx.new_object();
+            self.run(index).object = self.options.key_space.map_or(object, |tag| object.tagged(tag));
             let blocks = self.runs[&index].buffers.len();
             self.reserved_blocks += blocks;
             self.reserved_bytes += blocks as u64 * self.chain.sizes[index];

@@ -338,7 +338,7 @@ impl Node {
             // A deposed primary's word on what is in no record may be out of date.
             NodeOrder::Release(_) | NodeOrder::Erase { .. } if self.fence_epoch() != self.primary_epoch() => {}
             NodeOrder::Release(copies) => copies.0.into_iter().for_each(|copy| self.release(copy)),
-            NodeOrder::Erase { below, purges, spared } => self.erase(below, purges, &spared),
+            NodeOrder::Erase { below, purges, spared, key_spaces } => self.erase(below, purges, key_spaces, &spared),
             NodeOrder::Copy { ref blocks, .. } if !blocks.is_valid_run() => {}
             NodeOrder::Copy { tenant, blocks, sources, grant } => {
                 let order = CopyOrder { tenant, sources, write: Write { blocks, grant } };

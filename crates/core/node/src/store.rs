@@ -4,7 +4,7 @@
 //! drops the copies that it overlaps, so their readers and writers get no more pins, and it gets none itself until
 //! their I/O in flight has ended.
 
-use std::{collections::BTreeMap, io};
+use std::io;
 
 use kvkeep_protocol::{
     Blocks, ExtentGeneration, Identity, MountGeneration, Principal, TenantId, Time,
@@ -16,6 +16,7 @@ use kvkeep_protocol::{
 use crate::{
     Access, Effect, Node, Pin, Reader, WriteId, Writer,
     copies::{Held, Stage},
+    flush::erase::Purges,
     index::Entry,
     ranges::Ranges,
 };
@@ -28,8 +29,8 @@ pub(crate) struct Fence {
     pub open: bool,
     /// No grant below this can commit.
     floor: ExtentGeneration,
-    /// Nor can a purged tenant's grant below its own floor.
-    pub purged_below: BTreeMap<TenantId, ExtentGeneration>,
+    /// Nor can a purged one.
+    pub purges: Purges,
     /// The last generation admitted on each range, which outlives that copy.
     admitted: Ranges,
     /// The size of `admitted` when it was last pruned.
@@ -44,7 +45,7 @@ impl Fence {
             key,
             open: false,
             floor: ExtentGeneration(0),
-            purged_below: BTreeMap::new(),
+            purges: Purges::default(),
             admitted: Ranges::default(),
             pruned_to: 0,
         }
@@ -72,7 +73,7 @@ impl Fence {
             Err("seal")
         } else if grant.generation < self.floor && !probe::broken(Guard::ExtentFence) {
             Err("expired")
-        } else if self.purged_below.get(&tenant).is_some_and(|&below| grant.generation < below) {
+        } else if self.purges.cover(tenant, blocks.object, grant.generation) {
             Err("purged")
         } else {
             Ok(())

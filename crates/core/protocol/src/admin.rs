@@ -1,13 +1,17 @@
 //! What an operator asks of the masters.
 
-use std::{collections::BTreeSet, ops::AddAssign, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::AddAssign,
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 
 pub use crate::problem::Problem;
 use crate::{
     Address, ClusterId, Epoch, ExtentGeneration, MountGeneration, NamespaceId, ObjectId, TenantId,
-    key_spaces::KeySpaceStatus,
+    key_spaces::{KeySpaceStatus, KeySpaceTag},
     mount::{Disk, Load},
     outcomes::{Misses, Outcomes, Period},
     release::UpgradeStatus,
@@ -102,6 +106,13 @@ pub enum AdminRequest {
     },
     /// A `PurgeOnce` from a caller whose list has these groups. It is refused if the log names another that is in use.
     PurgeAmong(TenantId, ExtentGeneration, Vec<ClusterId>),
+    /// A `PurgeAmong` of the objects of one key space.
+    PurgeKeySpace {
+        tenant: TenantId,
+        tag: KeySpaceTag,
+        ticket: ExtentGeneration,
+        groups: Vec<ClusterId>,
+    },
     #[cfg(feature = "next-release")]
     Note(u64),
     /// What a request from a later release is read as. It is refused in these words.
@@ -379,7 +390,7 @@ pub struct TenantStatus {
     /// What its clients have reported to this master since it started.
     pub outcomes: Outcomes,
     pub misses: Misses,
-    /// Those that its workers use now, or some of them if they are many.
+    /// Those that its workers use or that hold objects, or some of them if they are many.
     pub key_spaces: Vec<KeySpaceStatus>,
     pub last_minute: Period,
     /// Its quota over all groups, if that has been divided. One group's `quota` is then its share.
@@ -391,6 +402,12 @@ pub struct TenantStatus {
 impl TenantStatus {
     pub fn quota_in_all(&self) -> Option<u64> {
         self.whole_quota.or(self.quota)
+    }
+
+    /// The part of `used` that is in none of its listed key spaces.
+    pub fn unlisted_bytes(&self) -> u64 {
+        let by_id = BTreeMap::from_iter(self.key_spaces.iter().map(|it| (&it.key_space.id, it.used)));
+        self.used.saturating_sub(by_id.values().sum())
     }
 
     /// Its name, or failing that its id.

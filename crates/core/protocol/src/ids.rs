@@ -115,7 +115,7 @@ wide_id! {
     NamespaceId;
     /// Chosen each time a process opens a disk file. Half of it is random, and half names the file's lock.
     InstanceId;
-    /// Random, chosen by the client for each put, and shared by the object's copies.
+    /// Random, chosen by the client for each put, and shared by the object's copies. It may [name a key space](Self::key_space).
     ObjectId;
     /// The digest of a tenant's name.
     TenantId;

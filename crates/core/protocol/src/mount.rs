@@ -227,6 +227,9 @@ pub enum NodeOrder {
         purges: Vec<(TenantId, ExtentGeneration)>,
         /// Not to be zeroed, in order: the ranges of copies that the disk may be unable to list.
         spared: Vec<Extent>,
+        /// As `purges`, for one key space each. Since [`Level::ONE_HISTORY`](crate::Level::ONE_HISTORY).
+        #[wire(required)]
+        key_spaces: Vec<(TenantId, crate::key_spaces::KeySpaceTag, ExtentGeneration)>,
     },
     /// Store this recovery, if it is later than the disk's. From the primary, or from any master while there is none.
     Recover(Recovery),

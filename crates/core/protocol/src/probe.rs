@@ -83,6 +83,10 @@ pub enum Guard {
     SlowMastersAreLeft,
     /// Broken: the primary's role moves on though the stalls move with it.
     OverloadKeepsPrimary,
+    /// Broken: the purge of a key space kills its records, and erases nothing.
+    KeySpacesAreErased,
+    /// Broken: the purge of a key space kills every record of its tenant that has any.
+    OtherKeySpacesStay,
     /// Broken: repairs wait behind drains.
     RepairsBeforeDrains,
     /// Broken: an object's copies go to different hosts, in any racks.

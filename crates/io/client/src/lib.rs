@@ -66,6 +66,7 @@ pub use kind::Kind;
 pub use kvkeep_client_core::{
     Answer, CallError, Cause, Location, Origin, PutOptions, Settings, Status, Wait, Waits, choice::Chosen,
 };
+pub use kvkeep_protocol::key_spaces::KeySpaceTag;
 pub use kvkeep_protocol::{
     Address, ClusterId, ClusterName, GroupList, KeyDigest, MasterList, NamespaceId, ObjectId, limits,
     objects::{CopyAt, NotKept},

@@ -106,6 +106,7 @@ fn client_outcomes(out: &mut Exposition, status: &ClusterStatus) {
 }
 
 fn key_spaces(out: &mut Exposition, status: &ClusterStatus) {
+    let mut used = Vec::new();
     let (mut workers, mut hit_rates, mut of_models) = (Vec::new(), Vec::new(), BTreeMap::new());
     for tenant in &status.tenants {
         for listed in &tenant.key_spaces {
@@ -113,9 +114,11 @@ fn key_spaces(out: &mut Exposition, status: &ClusterStatus) {
                 [("tenant", &*tenant.label()), ("model", &listed.key_space.model), ("key_space", &listed.key_space.id)];
             workers.push((labels(&names), listed.workers));
             hit_rates.extend(listed.recent.hit_rate().map(|rate| (labels(&names), (100.0 * rate).round() as u64)));
-            of_models.insert(labels(&names[..2]), listed.of_model);
+            used.push((labels(&names), listed.used));
+            of_models.extend((listed.workers > 0).then(|| (labels(&names[..2]), listed.of_model)));
         }
     }
+    out.family("kvkeep_key_space_used_bytes", "A key space's part of its tenant's used bytes.", used);
     out.family("kvkeep_key_space_workers", "Workers that use a key space.", workers);
     out.family(
         "kvkeep_key_space_hit_percent",

@@ -186,6 +186,7 @@ fn add_tenant(sum: &mut TenantStatus, more: TenantStatus) {
             Some(known) => {
                 known.workers = known.workers.max(listed.workers);
                 known.of_model = known.of_model.max(listed.of_model);
+                known.used += listed.used;
                 known.recent = known.recent.plus(listed.recent);
             }
             None => sum.key_spaces.push(listed),

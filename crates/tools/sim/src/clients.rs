@@ -210,13 +210,14 @@ impl World {
                 // Saves of an even length name a block that may be stored, under way or absent.
                 let lead = Lead { key: (keys.len() as u128).into(), parent: Some(keys[0]) };
                 let beside = keys.len().is_multiple_of(2).then_some(lead);
+                let key_space = self.any_key_space();
                 Call::Put {
                     keys,
                     skipped: 0,
                     beside,
                     sizes: sizes[leading..].to_vec(),
                     prefix,
-                    options: PutOptions { copies, ttl, pin },
+                    options: PutOptions { copies, ttl, pin, key_space },
                     keep,
                 }
             }
@@ -261,7 +262,10 @@ impl World {
                 self.oracle.putting_for(timeout);
                 let is_brief = options.ttl == Some(BRIEF_LIFE);
                 values.extend(
-                    names.iter().zip(sizes).map(|(&name, &size)| Value::new(name, size, is_brief, &mut self.rng)),
+                    names
+                        .iter()
+                        .zip(sizes)
+                        .map(|(&name, &size)| Value::new(name, size, is_brief, options.key_space, &mut self.rng)),
                 );
                 self.oracle.offering(&values, timeout);
                 let (tenant, protects) = (self.tenant_of(host), options.pin || keep.is_some());

@@ -45,6 +45,9 @@ struct Args {
     /// Has half of the puts ask for a lifetime.
     #[arg(long)]
     keeps: bool,
+    /// Has most puts name a key space, and purges one about every second.
+    #[arg(long)]
+    key_spaces: bool,
     /// Has the clients save what they could not load, as engines do.
     #[arg(long)]
     save_again: bool,
@@ -111,6 +114,7 @@ fn main() -> anyhow::Result<ExitCode> {
             has_partial_faults: args.partial_faults,
             pins_often: args.pins,
             keeps: args.keeps,
+            key_spaces: args.key_spaces,
             saves_again: args.save_again,
             ..plan
         };

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use kvkeep_protocol::{
-    ConnectionId, Principal, RequestId,
+    ConnectionId, ExtentGeneration, Principal, RequestId,
     admin::{AdminReply, AdminRequest},
     control::{FromMaster, ToMaster},
+    key_spaces::KeySpaceTag,
+    probe,
 };
 use rand::{Rng, seq::IteratorRandom};
 
@@ -34,6 +36,22 @@ impl World {
         self.ask_primary(request)
     }
 
+    pub fn any_key_space(&mut self) -> Option<KeySpaceTag> {
+        self.plan.key_spaces.then(|| self.rng.random_range(0..4)).filter(|&tag| tag > 0).map(KeySpaceTag)
+    }
+
+    /// About once a second, for as long as faults strike.
+    pub fn purge_key_spaces(&mut self) {
+        if let Some(tag) = self.any_key_space().filter(|_| self.stormy) {
+            probe::reached("sim: asked to purge a key space");
+            // No purge lies above this ticket, so none passes for this one.
+            let (tenant, ticket) = (self.rng.random_range(0..2).into(), ExtentGeneration(u64::MAX));
+            self.ask_primary(AdminRequest::PurgeKeySpace { tenant, tag, ticket, groups: Vec::new() });
+        }
+        let gap = Duration::from_millis(self.rng.random_range(0..2000));
+        self.later(gap, World::purge_key_spaces);
+    }
+
     pub fn ask_primary(&mut self, request: AdminRequest) -> Option<()> {
         self.ask(self.primary()?.0, request)
     }
@@ -41,8 +59,12 @@ impl World {
     pub fn ask(&mut self, host: HostId, request: AdminRequest) -> Option<()> {
         tracing::info!(host, ?request);
         let id = RequestId(self.purges_asked.len() as u64);
-        let purged = if let AdminRequest::Purge(tenant) = request { Some(tenant) } else { None };
-        self.purges_asked.push(purged.map(|tenant| (tenant, self.oracle.moment())));
+        let purged = match request {
+            AdminRequest::Purge(tenant) => Some((tenant, None)),
+            AdminRequest::PurgeKeySpace { tenant, tag, .. } => Some((tenant, Some(tag))),
+            _ => None,
+        };
+        self.purges_asked.push(purged.map(|(tenant, tag)| (tenant, tag, self.oracle.moment())));
         (self.hosts[host].up && !self.hosts[host].frozen).then(|| {
             self.drive_master(host, |master, now| {
                 master.connected(OPERATOR, Principal::Operator);
@@ -53,9 +75,9 @@ impl World {
 
     pub fn answered(&mut self, message: &FromMaster) {
         if let FromMaster::Admin(id, AdminReply::Done) = message
-            && let Some((tenant, asked)) = self.purges_asked[id.0 as usize]
+            && let Some((tenant, tag, asked)) = self.purges_asked[id.0 as usize]
         {
-            self.oracle.retire(|name| name.tenant == tenant, asked);
+            self.oracle.retire_in(tag, |name| name.tenant == tenant, asked);
         }
     }
 

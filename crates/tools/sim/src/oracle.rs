@@ -38,6 +38,7 @@ use kvkeep_client_core::Location;
 use kvkeep_protocol::{
     Blocks, Extent, ExtentGeneration, Generations, Level, MountGeneration, NamespaceId, ObjectId,
     data::{Grant, Write},
+    key_spaces::KeySpaceTag,
     mount::CopyId,
     probe,
 };
@@ -103,17 +104,31 @@ pub struct Value {
     confirmed: Cell<bool>,
     /// Its time to live ends within the run. No other's does.
     is_brief: bool,
+    key_space: Option<KeySpaceTag>,
 }
 
 impl Value {
-    pub fn new(name: Name, size: u64, is_brief: bool, rng: &mut impl RngCore) -> Rc<Self> {
+    pub fn new(
+        name: Name,
+        size: u64,
+        is_brief: bool,
+        key_space: Option<KeySpaceTag>,
+        rng: &mut impl RngCore,
+    ) -> Rc<Self> {
         let mut bytes = vec![0; size as usize];
         rng.fill_bytes(&mut bytes);
         // Two values in three look like bfloat16 with few exponents, and so compress.
         if !rng.next_u32().is_multiple_of(3) {
             bytes.iter_mut().skip(1).step_by(2).for_each(|high| *high = *high & 0x81 | 0x3e);
         }
-        Rc::new(Self { name, bytes: Rc::new(bytes), stored: Cell::new(false), confirmed: Cell::new(false), is_brief })
+        Rc::new(Self {
+            name,
+            bytes: Rc::new(bytes),
+            stored: Cell::new(false),
+            confirmed: Cell::new(false),
+            is_brief,
+            key_space,
+        })
     }
 }
 
@@ -740,7 +755,7 @@ mod tests {
     /// Keys 0 to 2 are live in object 7, and each has been removed at some time.
     fn with_a_run() -> Oracle {
         let (mut oracle, rng) = (Oracle::new(), &mut SmallRng::seed_from_u64(0));
-        oracle.runs.insert(7.into(), (0..3).map(|key| Value::new(name(key), 100, false, rng)).collect());
+        oracle.runs.insert(7.into(), (0..3).map(|key| Value::new(name(key), 100, false, None, rng)).collect());
         for name in (0..3).map(name) {
             let tenure = Tenure { object: 7.into(), from: Moment(0), until: None, ended_at: None, was_replaced: false };
             oracle.tenures.insert(name, vec![tenure]);

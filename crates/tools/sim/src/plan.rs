@@ -36,6 +36,8 @@ pub struct Plan {
     pub keys: usize,
     /// Without removes, a value goes only by eviction or replacement, and far fewer witnesses are asked.
     pub removes: bool,
+    /// Whether most puts name a key space, and the operator keeps purging those.
+    pub key_spaces: bool,
     pub lease: Duration,
     /// Mostly far shorter than the default, which no fault here would outlast.
     pub demote_silent: Duration,
@@ -128,6 +130,7 @@ impl Plan {
             disk_bytes: if large { 2 << 20 } else { any(rng, &[96 << 10, 160 << 10, 512 << 10]) },
             max_object_bytes: if large { 600_000 } else { any(rng, &[4000, 20_000]) },
             keys: any(rng, &[4, 16, 64]),
+            key_spaces: false,
             lease: ms(any(rng, &[1200, 1200, 2000, 10_000])),
             call_gap: ms(if large { 100 } else { any(rng, &[10, 30, 80]) }),
             delay: us(any(rng, &[100, 1000, 8000])),

@@ -26,7 +26,7 @@ pub fn run_saved_again(seed: u64, broken: &[Guard]) -> Option<Violation> {
         options,
         keep: None,
     };
-    world.call_and_wait(client, put(PutOptions { copies: 2, pin: true, ttl: None }));
+    world.call_and_wait(client, put(PutOptions { copies: 2, pin: true, ..PutOptions::default() }));
 
     let (catalog, name) = (&world.oracle.catalog, Name { tenant: world.tenant_of(client), key });
     let disks =

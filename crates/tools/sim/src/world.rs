@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_protocol::{Address, MountGeneration, ObjectId, TenantId, Time};
+use kvkeep_protocol::{Address, MountGeneration, ObjectId, TenantId, Time, key_spaces::KeySpaceTag};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twox_hash::XxHash3_64;
 
@@ -95,8 +95,8 @@ pub struct World {
     pub bad_master: Option<HostId>,
     /// A fault has begun that will take most masters' folders.
     pub is_turning_back: bool,
-    /// For each of the operator's requests that is a purge, its tenant and when it was made.
-    pub purges_asked: Vec<Option<(TenantId, Moment)>>,
+    /// For each of the operator's requests that is a purge, its tenant, its key space and when it was made.
+    pub purges_asked: Vec<Option<(TenantId, Option<KeySpaceTag>, Moment)>>,
     queue: BTreeMap<(Duration, u64), Event>,
     waiting: Vec<Event>,
     scheduled: u64,
@@ -198,6 +198,9 @@ impl World {
             self.hosts[host].wall_skew_s = self.rng.random_range(0..=self.plan.wall_skew_s);
         }
         self.later(Duration::ZERO, World::watch_drains);
+        if self.plan.key_spaces {
+            self.later(Duration::ZERO, World::purge_key_spaces);
+        }
         if self.plan.has_neighbour {
             self.found_neighbour();
         }

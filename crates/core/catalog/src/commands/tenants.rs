@@ -1,7 +1,10 @@
 //! Tenants, their quotas and their purges.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{ExtentGeneration, NamespaceId, TenantId};
+use kvkeep_protocol::{
+    ExtentGeneration, NamespaceId, TenantId,
+    key_spaces::{KeySpace, KeySpaceTag},
+};
 
 use crate::Catalog;
 
@@ -35,10 +38,18 @@ pub enum TenantCommand {
     } = 34,
     /// Forgets the tenants that are [empty](Catalog::empty_tenants) when it is applied.
     ForgetEmpty = 96,
+    /// A `Purge` of one key space's objects. This and the next are since [`Level::ONE_HISTORY`](kvkeep_protocol::Level::ONE_HISTORY).
+    PurgeKeySpace {
+        tenant: TenantId,
+        tag: KeySpaceTag,
+        below: ExtentGeneration,
+    } = 100,
+    /// Records what a key space is called, so that operators can find it once its workers have gone.
+    NameKeySpace(TenantId, KeySpace) = 101,
 }
 
 impl TenantCommand {
-    pub(crate) const TAGS: &[u8] = &[10, 13, 15, 16, 24, 34, 96];
+    pub(crate) const TAGS: &[u8] = &[10, 13, 15, 16, 24, 34, 96, 100, 101];
 }
 
 impl Catalog {
@@ -72,6 +83,8 @@ impl Catalog {
                     mounted.erased_below = mounted.erased_below.min(below);
                 }
             }
+            TenantCommand::PurgeKeySpace { tenant, tag, below } => self.purge_key_space(tenant, tag, below),
+            TenantCommand::NameKeySpace(tenant, ref key_space) => self.name_key_space(tenant, key_space),
             TenantCommand::ForgetEmpty => self.forget_empty_tenants(),
             TenantCommand::Enrol(tenant) => _ = self.enrol(tenant),
         }

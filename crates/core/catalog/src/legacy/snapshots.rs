@@ -52,6 +52,7 @@ pub(crate) fn read_preamble(input: &mut impl Read, version: u8) -> io::Result<Pr
         extras: Default::default(),
         shortfall: Default::default(),
         groups: Default::default(),
+        key_spaces: Default::default(),
         old_pins,
         former_tenants,
         pins,

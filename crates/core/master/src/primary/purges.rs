@@ -1,6 +1,6 @@
 //! Finishing purges.
 //!
-//! A purge takes effect with its one log entry, which kills the tenant's records. What is left is to sweep those records
+//! A purge takes effect with its one log entry, which kills the records of a tenant or a key space. What is left is to sweep those records
 //! away, and then to have each disk erase its free space. The catalog says which disks have, so any primary carries on.
 
 use std::{
@@ -96,11 +96,13 @@ impl Purges {
                 let spared =
                     self.spared.entry(erasure).or_insert(known.unwrap_or_else(|| unreadable_ranges(catalog, number)));
                 let Some(spared) = spared.as_ref().map(|it| it.ranges.clone()) else { continue };
-                let purged = catalog.tenants().iter().filter(|tenant| {
-                    tenant.purged_below > mounted.erased_below && mounted.owner.is_none_or(|owner| owner == tenant.id)
-                });
-                let purges = purged.map(|tenant| (tenant.id, tenant.purged_below)).collect();
-                cx.out.order(link, mounted.id, NodeOrder::Erase { below, purges, spared });
+                let is_due =
+                    |tenant, below| below > mounted.erased_below && mounted.owner.is_none_or(|it| it == tenant);
+                let purges = catalog.tenants().iter().map(|tenant| (tenant.id, tenant.purged_below));
+                let purges = purges.filter(|&(tenant, below)| is_due(tenant, below)).collect();
+                let key_spaces =
+                    catalog.key_space_purges().filter(|&(tenant, _, below)| is_due(tenant, below)).collect();
+                cx.out.order(link, mounted.id, NodeOrder::Erase { below, purges, spared, key_spaces });
             }
         }
         self.in_part.retain(|erasure| self.spared.contains_key(erasure));
@@ -129,7 +131,7 @@ impl Purges {
 
 pub(super) fn problems(catalog: &Catalog, problems: &mut Vec<Problem>) {
     for (_, Mounted { id, disk, .. }) in unerased(catalog) {
-        let message = format!("Disk {id} at {} has not yet erased a purged tenant's bytes.", disk.address);
+        let message = format!("Disk {id} at {} has not yet erased the bytes that were purged.", disk.address);
         problems.push(Problem::new("purge_unfinished", id, message));
     }
 }

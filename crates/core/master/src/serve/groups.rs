@@ -18,16 +18,17 @@ impl Master {
     /// The request that is to be carried out, or why none is.
     pub(super) fn among_groups(&self, request: AdminRequest) -> Result<AdminRequest, String> {
         let in_use = || NotedGroup::in_use(&noted_groups(&self.catalog()));
-        let is_unknown_to = |listed: &[ClusterId], id| !listed.iter().any(|&it| it == id || it.succeeds(id));
+        let check = |listed: &[ClusterId]| {
+            let lacking = in_use().into_iter().find(|&id| !listed.iter().any(|&it| it == id || it.succeeds(id)));
+            lacking.map_or(Ok(()), |id| Err(format!("the list lacks the group {id}: give the current cluster file")))
+        };
+        // Only the primary's log is current.
+        let is_primary = matches!(self.role, Role::Primary(_));
         match request {
-            // Only the primary's log is current.
-            AdminRequest::NoteGroup(_) | AdminRequest::ShareQuota { .. } if !matches!(self.role, Role::Primary(_)) => {
-                Ok(request)
-            }
-            AdminRequest::NoteGroup(_) | AdminRequest::ShareQuota { .. }
-                if self.catalog().level() < Level::ONE_HISTORY =>
+            AdminRequest::NoteGroup(_) | AdminRequest::ShareQuota { .. } | AdminRequest::PurgeKeySpace { .. }
+                if is_primary && self.catalog().level() < Level::ONE_HISTORY =>
             {
-                Err("several groups need this release's level: run `kvkeep upgrade finish`".into())
+                Err("several groups, and the purge of a key space, need this release's level: run `kvkeep upgrade finish`".into())
             }
             AdminRequest::Purge(_) | AdminRequest::PurgeOnce(..) | AdminRequest::SetQuota { .. }
                 if in_use().len() > 1 =>
@@ -35,10 +36,10 @@ impl Master {
                 Err("the cache has several groups: give the whole cluster file, to kvkeep 0.6.0 or later".into())
             }
             AdminRequest::PurgeAmong(tenant, ticket, listed) => {
-                match in_use().into_iter().find(|&id| is_unknown_to(&listed, id)) {
-                    Some(id) => Err(format!("the list lacks the group {id}: give the current cluster file")),
-                    None => Ok(AdminRequest::PurgeOnce(tenant, ticket)),
-                }
+                check(&listed).map(|()| AdminRequest::PurgeOnce(tenant, ticket))
+            }
+            AdminRequest::PurgeKeySpace { ref groups, .. } if groups.len().max(in_use().len()) > 1 => {
+                check(groups).map(|()| request)
             }
             other => Ok(other),
         }

@@ -26,6 +26,6 @@ impl Master {
         let (Role::Primary(_), &Principal::Tenant(tenant)) = (&self.role, self.connections.get(&connection)?) else {
             return None;
         };
-        Some(self.lookups.read().purged_below(tenant)).filter(|&purge| purge > ExtentGeneration(0))
+        Some(self.lookups.read().last_purge_of(tenant)).filter(|&purge| purge > ExtentGeneration(0))
     }
 }

@@ -123,7 +123,7 @@ impl Master {
             self.out.reply(caller, Reply::Probed(self.lookups.probe(tenant, &keys)));
         } else if let Request::KeySpace(named) = request {
             match named.iter().try_for_each(|(key_space, _)| key_space.check()) {
-                Ok(()) => self.key_spaces.add(caller.connection, tenant, named),
+                Ok(()) => self.heard_key_spaces(caller.connection, tenant, named),
                 Err(mistake) => self.out.reply(caller, Reply::Invalid(mistake)),
             }
         } else if let Request::Waiting = request {

@@ -2,10 +2,13 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
+use kvkeep_catalog::{Catalog, Command, TenantCommand};
 use kvkeep_protocol::{
     ConnectionId, TenantId, Time,
     key_spaces::{KEY_SPACE_PERIOD, KeySpace, KeySpaceStatus, MAX_KEY_SPACES, Matches},
 };
+
+use crate::{Master, role::Role};
 
 /// A worker that has not been heard for this long is frozen, or reports to another master.
 const FORGOTTEN_AFTER: Duration = KEY_SPACE_PERIOD.saturating_mul(3);
@@ -28,8 +31,44 @@ struct Worker {
     heard: Time,
 }
 
+impl Master {
+    /// The primary logs a name when a connection first gives it, and again if it was forgotten before its key space held anything.
+    pub(crate) fn heard_key_spaces(
+        &mut self,
+        connection: ConnectionId,
+        tenant: TenantId,
+        named: Vec<(KeySpace, Matches)>,
+    ) {
+        let (catalog, before) = (self.lookups.read(), self.key_spaces.workers.get(&connection));
+        for (key_space, _) in named.iter().take(MAX_KEY_SPACES).filter(|_| matches!(self.role, Role::Primary(_))) {
+            let is_new = before.into_iter().flatten().all(|it| it.key_space != *key_space);
+            let tag = key_space.tag();
+            if catalog.lacks_name(tenant, tag) && (is_new || catalog.key_space_bytes(tenant, tag) > 0) {
+                self.out.propose(&Command::Tenant(TenantCommand::NameKeySpace(tenant, key_space.clone())));
+            }
+        }
+        self.key_spaces.add(connection, tenant, named);
+    }
+}
+
+/// Gives a tenant's key spaces that are in use their bytes, and adds those that only hold objects, the largest first.
+pub(super) fn with_stored(catalog: &Catalog, tenant: TenantId, mut listed: Vec<KeySpaceStatus>) -> Vec<KeySpaceStatus> {
+    listed.iter_mut().for_each(|it| it.used = catalog.key_space_bytes(tenant, it.key_space.tag()));
+    let is_unlisted = |name: &KeySpace| listed.iter().all(|it| it.key_space.id != name.id);
+    let mut stored = Vec::from_iter(catalog.key_spaces(tenant).filter(|&(name, used)| used > 0 && is_unlisted(name)));
+    stored.sort_by_key(|&(_, used)| Reverse(used));
+    listed.extend(stored.into_iter().map(|(name, used)| KeySpaceStatus {
+        key_space: name.clone(),
+        workers: 0,
+        recent: Matches::default(),
+        of_model: 0,
+        used,
+    }));
+    listed
+}
+
 impl KeySpaces {
-    pub fn add(&mut self, connection: ConnectionId, tenant: TenantId, named: Vec<(KeySpace, Matches)>) {
+    fn add(&mut self, connection: ConnectionId, tenant: TenantId, named: Vec<(KeySpace, Matches)>) {
         let before = self.workers.remove(&connection).unwrap_or_default();
         let workers = named.into_iter().take(MAX_KEY_SPACES).map(|(key_space, matches)| {
             let earlier = before.iter().find(|it| it.key_space == key_space);
@@ -70,6 +109,7 @@ impl KeySpaces {
                     workers,
                     recent,
                     of_model: key_spaces.len() as u64,
+                    used: 0,
                 });
             }
         }

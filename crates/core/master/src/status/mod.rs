@@ -178,7 +178,7 @@ impl Master {
                     id: tenant.id,
                     name: self.tenant_names.of(tenant),
                     used: catalog.counted_bytes(number),
-                    uncompressed: tenant.uncompressed,
+                    uncompressed: catalog.counted_uncompressed(number),
                     quota: tenant.quota,
                     whole_quota: whole_quotas.get(&tenant.id).copied(),
                     pinned: catalog.pinned_by(number).bytes,
@@ -188,7 +188,11 @@ impl Master {
                     outcomes: self.reports.counts.since_start(Some(tenant.id)),
                     misses: self.ranking.misses.counts.since_start(Some(tenant.id)),
                     last_minute: self.last_minute(Some(tenant.id)),
-                    key_spaces: key_spaces.remove(&tenant.id).unwrap_or_default(),
+                    key_spaces: key_spaces::with_stored(
+                        catalog,
+                        tenant.id,
+                        key_spaces.remove(&tenant.id).unwrap_or_default(),
+                    ),
                 })
                 .collect(),
             outcomes: self.reports.counts.since_start(None),

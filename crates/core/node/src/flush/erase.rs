@@ -1,4 +1,4 @@
-//! Erasing purged tenants' bytes.
+//! Erasing the bytes of purged tenants and key spaces.
 //!
 //! The index does not say whose bytes lie in free space, so all of it is zeroed: a cursor walks the disk, drops each
 //! purged copy that it meets, and hands the gaps between the others to the flushes. A write in its way may be given up
@@ -10,7 +10,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use kvkeep_protocol::{Extent, ExtentGeneration, TenantId, mount::NodeMessage, probe};
+use kvkeep_protocol::{
+    Extent, ExtentGeneration, ObjectId, TenantId,
+    key_spaces::KeySpaceTag,
+    mount::NodeMessage,
+    probe::{self, Guard},
+};
 
 use crate::{Access, Node, copies::Stage, index::Entry};
 
@@ -28,7 +33,7 @@ pub(crate) struct Eraser {
 
 struct Walk {
     below: ExtentGeneration,
-    purges: BTreeMap<TenantId, ExtentGeneration>,
+    purges: Purges,
     spares: bool,
     /// What is still to do, apart from the gaps of the step under way.
     left: VecDeque<Extent>,
@@ -42,8 +47,20 @@ pub(crate) struct Step {
     pin: u64,
 }
 
-fn is_purged(purges: &BTreeMap<TenantId, ExtentGeneration>, entry: &Entry) -> bool {
-    purges.get(&entry.tenant).is_some_and(|&below| entry.generation < below)
+/// For all of a tenant or one of its key spaces, the generation below which its grants are purged.
+#[derive(Default)]
+pub(crate) struct Purges(BTreeMap<(TenantId, Option<KeySpaceTag>), ExtentGeneration>);
+
+impl Purges {
+    pub fn cover(&self, tenant: TenantId, object: ObjectId, generation: ExtentGeneration) -> bool {
+        [None, object.key_space()]
+            .iter()
+            .any(|&tag| self.0.get(&(tenant, tag)).is_some_and(|&below| generation < below))
+    }
+}
+
+fn is_purged(purges: &Purges, entry: &Entry) -> bool {
+    purges.cover(entry.tenant, entry.identity.object, entry.generation)
 }
 
 /// The parts of `whole` that lie between these ranges.
@@ -69,11 +86,16 @@ impl Node {
         &mut self,
         below: ExtentGeneration,
         purges: Vec<(TenantId, ExtentGeneration)>,
+        key_spaces: Vec<(TenantId, KeySpaceTag, ExtentGeneration)>,
         spared: &[Extent],
     ) {
         let Some(fence) = self.fence.as_mut().filter(|fence| fence.open) else { return };
-        fence.purged_below.extend(purges.iter().copied());
-        let purges = BTreeMap::from_iter(purges);
+        if purges.is_empty() && probe::broken(Guard::KeySpacesAreErased) {
+            return self.send(NodeMessage::Erased(below));
+        }
+        let parts = key_spaces.into_iter().map(|(tenant, tag, below)| ((tenant, Some(tag)), below));
+        let purges = Purges(purges.into_iter().map(|(tenant, below)| ((tenant, None), below)).chain(parts).collect());
+        fence.purges.0.extend(&purges.0);
         for generation in self.copies.not_durable() {
             if self.copies.get(generation).is_some_and(|held| is_purged(&purges, &held.entry)) {
                 self.release(generation);
@@ -98,7 +120,7 @@ impl Node {
 
     /// Zeroes all that no copy covers, for no purge.
     pub(crate) fn erase_free_space(&mut self) {
-        let (below, purges, left) = (ExtentGeneration(0), BTreeMap::new(), [self.geometry().data].into());
+        let (below, purges, left) = (ExtentGeneration(0), Purges::default(), [self.geometry().data].into());
         self.eraser = Eraser { walk: Some(Walk { below, purges, spares: false, left }), in_part: None };
     }
 
@@ -111,7 +133,7 @@ impl Node {
     /// Whether this primary has said that the copy is purged.
     pub(crate) fn holds_purged(&self, generation: ExtentGeneration) -> bool {
         let copy = self.fence.as_ref().zip(self.copies.get(generation));
-        copy.is_some_and(|(fence, held)| is_purged(&fence.purged_below, &held.entry))
+        copy.is_some_and(|(fence, held)| is_purged(&fence.purges, &held.entry))
     }
 
     /// The primary has asked again, and only writes under way keep the erasure from ending. A frozen writer, or one

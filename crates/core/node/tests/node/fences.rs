@@ -179,7 +179,12 @@ fn an_erasure_stops_the_purged_tenants_earlier_grants_and_no_others() {
     let mut writer = rig.begin(&unfinished).unwrap();
     rig.write_chunk(&mut writer, &unfinished, 0).unwrap();
     let erase = |rig: &mut Rig, tenant, below| {
-        rig.order(NodeOrder::Erase { below, purges: vec![(tenant, below)], spared: Vec::new() });
+        rig.order(NodeOrder::Erase {
+            below,
+            purges: vec![(tenant, below)],
+            spared: Vec::new(),
+            key_spaces: Vec::new(),
+        });
         rig.flush();
         assert_eq!(rig.sent(), [NodeMessage::Erased(below)]);
     };
@@ -206,7 +211,12 @@ fn an_erasure_reaches_the_end_of_the_disk_however_often_further_purges_come() {
     };
     let purge_and_flush_once = |rig: &mut Rig| {
         let below = rig.grant(2, 100).grant.generation;
-        rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new() });
+        rig.order(NodeOrder::Erase {
+            below,
+            purges: vec![(TENANT, below)],
+            spared: Vec::new(),
+            key_spaces: Vec::new(),
+        });
         let flush = rig.node.begin_flush(rig.now).unwrap();
         flush.run(&rig.disk).unwrap();
         rig.node.finish_flush(rig.now, flush, true);
@@ -217,7 +227,7 @@ fn an_erasure_reaches_the_end_of_the_disk_however_often_further_purges_come() {
     // The last purge still takes the whole disk, with what lies behind the cursor.
     let behind = rig.put(1, 100);
     let below = behind.grant.generation.next();
-    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new() });
+    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new(), key_spaces: Vec::new() });
     rig.flush();
     assert!(is_zero(&rig, &behind) && rig.sent().contains(&NodeMessage::Erased(below)));
 }
@@ -235,7 +245,7 @@ fn an_erasure_passes_over_writes_under_way_and_comes_back_for_those_that_are_giv
     let (stalled_writer, mut writer) = (rig.begin(&given_up).unwrap(), rig.begin(&finished).unwrap());
 
     let below = given_up.grant.generation;
-    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new() });
+    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new(), key_spaces: Vec::new() });
     rig.flush();
     assert_eq!(removed.each_ref().map(|write| is_zero(&rig, write)), [false, false, true]);
     rig.write_chunk(&mut writer, &finished, 0).unwrap();
@@ -257,7 +267,7 @@ fn an_erasure_stops_a_write_that_is_all_that_it_still_waits_for() {
     let stalled = rig.grant(0, 100);
     let mut stalled_writer = rig.begin(&stalled).unwrap();
     let below = stalled.grant.generation;
-    let erase = NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new() };
+    let erase = NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new(), key_spaces: Vec::new() };
     rig.order(erase.clone());
     rig.flush();
     assert_eq!(rig.sent(), []);
@@ -276,7 +286,7 @@ fn an_erasure_stops_a_write_that_is_all_that_it_still_waits_for() {
 
 fn order_erasure(rig: &mut Rig) -> NodeMessage {
     let below = rig.grant(0, 100).grant.generation;
-    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new() });
+    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new(), key_spaces: Vec::new() });
     NodeMessage::Erased(below)
 }
 

@@ -209,7 +209,7 @@ fn a_new_disk_that_has_joined_a_cluster_shows_its_mark_to_no_other() {
 fn a_mount_says_how_far_its_own_file_has_been_erased() {
     let mut rig = Rig::open(1 << 20);
     let (before, below) = (rig.disk.image(), ExtentGeneration::new(rig.epoch, 9));
-    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new() });
+    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new(), key_spaces: Vec::new() });
     crate::durability::wait(&mut rig, 5);
     for (image, erased_below) in [(before, ExtentGeneration(0)), (rig.disk.image(), below)] {
         let mut rig = Rig::unmounted(kvkeep_node::MemoryDisk::from_image(image));

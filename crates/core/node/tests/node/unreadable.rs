@@ -273,7 +273,7 @@ fn entries_that_a_start_cannot_read_are_left_alone_and_return() {
         let spared = Vec::from_iter(saved[32..64].iter().flat_map(|write| write.grant.extents.iter().copied()));
         let free = rig.node.geometry().data.offset + 201 * 4096;
         rig.disk.write_at(free, b"purged").unwrap();
-        rig.order(NodeOrder::Erase { below, purges: vec![(TenantId([2; 16]), below)], spared });
+        rig.order(NodeOrder::Erase { below, purges: vec![(TenantId([2; 16]), below)], spared, key_spaces: Vec::new() });
         wait(&mut rig, 600);
         assert!(rig.sent().contains(&NodeMessage::ErasedInPart(below)));
         assert_eq!(rig.disk.image()[free as usize..][..6], [0; 6]);
@@ -302,7 +302,7 @@ fn a_purge_that_spared_unlisted_copies_of_its_tenant_serves_none_and_is_done_aga
         let is_zero = |rig: &Rig| ranges.iter().all(|it| rig.disk.image()[it.offset as usize..][..100] == [0; 100]);
         let below = ExtentGeneration::new(rig.epoch, 1000);
         let erase = |rig: &mut Rig, spared| {
-            rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared });
+            rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared, key_spaces: Vec::new() });
             wait(rig, 2);
             let sent = rig.sent();
             [NodeMessage::ErasedInPart(below), NodeMessage::Erased(below)].map(|it| sent.contains(&it))
@@ -337,7 +337,12 @@ fn a_listed_copy_that_cannot_be_read_keeps_no_erasure_from_ending() {
     let [unlisted, listed] = [&saved[0], &saved[39]].map(|write| write.grant.extents[0]);
     let below = ExtentGeneration::new(rig.epoch, 1000);
     let erase = |rig: &mut Rig, spared| {
-        rig.order(NodeOrder::Erase { below, purges: vec![(TenantId::of("another"), below)], spared });
+        rig.order(NodeOrder::Erase {
+            below,
+            purges: vec![(TenantId::of("another"), below)],
+            spared,
+            key_spaces: Vec::new(),
+        });
         wait(rig, 2);
         let is_zero = rig.disk.image()[unlisted.offset as usize..][..100] == [0; 100];
         (rig.sent().contains(&NodeMessage::Erased(below)), is_zero)

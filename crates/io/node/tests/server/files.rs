@@ -255,7 +255,7 @@ fn no_write_lengthens_a_file_that_was_cut_short() {
 /// Orders an erasure of all that has been granted so far.
 fn purge(rig: &mut Rig, purged: TenantId) -> NodeMessage {
     let below = rig.grant(0, 100).grant.generation;
-    rig.order(NodeOrder::Erase { below, purges: vec![(purged, below)], spared: Vec::new() });
+    rig.order(NodeOrder::Erase { below, purges: vec![(purged, below)], spared: Vec::new(), key_spaces: Vec::new() });
     NodeMessage::Erased(below)
 }
 

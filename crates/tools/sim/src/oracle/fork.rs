@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kvkeep_catalog::{Call, CallOutcome, CallState, CopyName, Doubts, Name, Panel};
-use kvkeep_protocol::{Address, Epoch, NamespaceId, ObjectId, TenantId, probe};
+use kvkeep_protocol::{Address, Epoch, NamespaceId, ObjectId, TenantId, key_spaces::KeySpaceTag, probe};
 
 use super::{DiskAccount, Moment, Oracle, Promise};
 
@@ -213,9 +213,15 @@ impl Oracle {
 
     /// A client has been told that whatever these keys held before `before` is gone.
     pub fn retire(&mut self, is_named: impl Fn(Name) -> bool, before: Moment) {
+        self.retire_in(None, is_named, before);
+    }
+
+    /// The same for the values of one key space, if one is given.
+    pub fn retire_in(&mut self, tag: Option<KeySpaceTag>, is_named: impl Fn(Name) -> bool, before: Moment) {
         let now = self.moment();
         let named = self.tenures.iter().filter(|(name, _)| is_named(**name));
         let tenures = named.flat_map(|(&name, tenures)| tenures.iter().map(move |tenure| (name, tenure)));
+        let tenures = tenures.filter(|(_, tenure)| tag.is_none() || self.runs[&tenure.object][0].key_space == tag);
         for (name, tenure) in tenures.filter(|(_, tenure)| tenure.from < before && tenure.ended_at.is_some()) {
             self.witnesses.retired.entry((name, tenure.object)).or_insert(now);
         }

@@ -9,9 +9,9 @@ use kvkeep_catalog::{
     Catalog, Cause, ClockCommand, Command, DiskCommand, Name, ObjectCommand, TenantCommand, TenantNumber,
     WitnessCommand,
 };
-use kvkeep_protocol::{ExtentGeneration, MountGeneration, NamespaceId, ObjectId};
+use kvkeep_protocol::{ExtentGeneration, MountGeneration, NamespaceId, ObjectId, TenantId, key_spaces::KeySpaceTag};
 
-use super::{Moment, Oracle, Promise};
+use super::{Moment, Oracle, Promise, Value};
 
 /// The longest fault, and then an election and the remounts after it.
 const UPSET_LASTS: Duration = Duration::from_secs(5);
@@ -145,15 +145,9 @@ impl Oracle {
             Command::Object(ObjectCommand::Save(ref save)) if save.terms.expired(self.catalog.clock_unix_s()) => {
                 self.after(&Command::Clock(ClockCommand::Clock(self.catalog.clock_unix_s())));
             }
-            Command::Tenant(TenantCommand::Purge { tenant, below }) => {
-                self.end_tenures(|_, name| name.tenant == tenant);
-                let stored = self.values().filter(|(_, value)| value.name.tenant == tenant && value.stored.get());
-                let starts = stored.flat_map(|(object, value)| {
-                    self.sealed
-                        .starts(value.name, object)
-                        .chain(value.bytes.first_chunk().copied().map(u64::from_le_bytes))
-                });
-                self.upkeep.purged.insert(below, starts.collect());
+            Command::Tenant(TenantCommand::Purge { tenant, below }) => self.purged(tenant, None, below),
+            Command::Tenant(TenantCommand::PurgeKeySpace { tenant, tag, below }) => {
+                self.purged(tenant, Some(tag), below)
             }
             Command::Tenant(TenantCommand::SetQuota { .. }) => self.upkeep.had_quota = true,
             Command::Disk(DiskCommand::Drain { namespace, on: false }) => _ = self.upkeep.drained.remove(&namespace),
@@ -170,6 +164,19 @@ impl Oracle {
             }
             _ => {}
         }
+    }
+
+    /// It goes by the key space that each put was given, and not by the objects' ids.
+    fn purged(&mut self, tenant: TenantId, tag: Option<KeySpaceTag>, below: ExtentGeneration) {
+        let covers = |value: &Value| value.name.tenant == tenant && (tag.is_none() || value.key_space == tag);
+        self.end_tenures(|oracle, name| {
+            oracle.tenures[&name].last().is_some_and(|it| covers(&oracle.runs[&it.object][0]))
+        });
+        let stored = self.values().filter(|(_, value)| covers(value) && value.stored.get());
+        let starts = stored.flat_map(|(object, value)| {
+            self.sealed.starts(value.name, object).chain(value.bytes.first_chunk().copied().map(u64::from_le_bytes))
+        });
+        self.upkeep.purged.insert(below, starts.collect());
     }
 
     fn end_tenures(&mut self, ends: impl Fn(&Self, Name) -> bool) {

@@ -49,10 +49,13 @@ impl Primary {
             AdminRequest::NoteGroup(NotedGroup { id, is_retired }) => {
                 self.admin.apply(cx, caller, &Command::Term(TermCommand::NoteGroup { id, is_retired }))
             }
-            AdminRequest::Purge(tenant) => self.admin.purge(cx, &mut self.namespaces, caller, tenant),
+            AdminRequest::Purge(tenant) => self.admin.purge(cx, &mut self.namespaces, caller, (tenant, None), None),
             AdminRequest::TakeTicket => self.admin.give_ticket(cx, &mut self.namespaces, caller),
             AdminRequest::PurgeOnce(tenant, ticket) => {
-                self.admin.purge_once(cx, &mut self.namespaces, caller, tenant, ticket)
+                self.admin.purge(cx, &mut self.namespaces, caller, (tenant, None), Some(ticket))
+            }
+            AdminRequest::PurgeKeySpace { tenant, tag, ticket, .. } => {
+                self.admin.purge(cx, &mut self.namespaces, caller, (tenant, Some(tag)), Some(ticket))
             }
             AdminRequest::HandOver(to) => self.handover.prepare(cx, Some(caller), to),
             #[cfg(feature = "next-release")]

@@ -96,7 +96,7 @@ impl Unswept {
             Scope::Namespace(number) | Scope::TenantOn(number, _) => {
                 return self.holds_up_disk(catalog, catalog.namespace(number));
             }
-            Scope::Tenant(number) => catalog.tenant(number).purged_below,
+            Scope::Tenant(number) => catalog.last_purge_of(catalog.tenant(number).id),
             Scope::Cluster => catalog.last_purge_of_any(),
         };
         // Some disk of a large cluster is always a second behind, so these scopes wait only after a longer gap.
