@@ -58,6 +58,8 @@ class Client:
         rack: The label of this machine's rack. Near copies and peers are preferred. Defaults to `$KVKEEP_RACK`.
         encrypt: Bodies rest only encrypted, and only a caller that knows a key can read its body. Encrypted objects
             are a key space of their own, so clients that share objects must agree on this.
+        renew_ttl: The `ttl` of this client's saves counts from the last use: its loads and saves start it again, for
+            their blocks and all before them in their chain. Objects that were saved without this keep their hard limit.
     """
 
     def __init__(
@@ -79,6 +81,7 @@ class Client:
         serve_peers: bool = True,
         rack: str | None = None,
         encrypt: bool = False,
+        renew_ttl: bool = False,
     ) -> None:
         if disk is None and disk_size is not None:
             raise ConfigError("disk_size describes a lent disk, so it needs disk=")
@@ -86,7 +89,7 @@ class Client:
             raise ConfigError(f"disk_group must be a group's number, and needs disk=, but is {disk_group!r}")
         if disk is None and local_cache is None and (listen, advertise) != (None, None):
             raise ConfigError("listen and advertise say where a client serves, so they need disk= or local_cache=")
-        for name, switch in (("serve_peers", serve_peers), ("encrypt", encrypt)):
+        for name, switch in (("serve_peers", serve_peers), ("encrypt", encrypt), ("renew_ttl", renew_ttl)):
             if not isinstance(switch, bool):
                 raise ConfigError(f"{name} must be True or False, not {switch!r}")
         rack = os.environ.get("KVKEEP_RACK", "") if rack is None else rack
@@ -107,7 +110,7 @@ class Client:
             local = (local_cache, local_size, serve_peers, listen, advertise)
         streams = _positive("streams", streams)
         self._native = _native.Client(
-            addresses, tenant, timeout, credentials, lent, streams, local, recompute_rate, rack, encrypt
+            addresses, tenant, timeout, credentials, lent, streams, local, recompute_rate, rack, encrypt, renew_ttl
         )
         self._timeout = timeout
 

@@ -73,6 +73,8 @@ typedef struct kvkeep_config {
     /* Keeps the local cache from the tenant's other machines. */
     bool no_peers;
     bool encrypt;
+    /* The ttl of this client's saves counts from the last load or save of their chain. */
+    bool renew_ttl;
 } kvkeep_config;
 
 typedef struct kvkeep_key {

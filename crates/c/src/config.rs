@@ -23,6 +23,7 @@ pub struct Config {
     pub advertise: Text,
     pub no_peers: bool,
     pub encrypt: bool,
+    pub renew_ttl: bool,
 }
 
 impl Config {
@@ -45,6 +46,7 @@ impl Config {
             credentials: self.credentials.path(),
             rack: self.rack.get("rack")?.map(str::to_owned),
             encrypt: self.encrypt,
+            renew_ttl: self.renew_ttl,
             disk: self.disk.path().map(|path| Disk { path, size, group: self.disk_group, listen, advertise }),
             local_cache,
             ..defaults

@@ -123,6 +123,7 @@ impl Client {
         recompute_rate: &Bound<'_, PyAny>,
         rack: Option<String>,
         encrypt: bool,
+        renew_ttl: bool,
     ) -> PyResult<Self> {
         // Without this, a lent disk could fail and say nothing.
         kvkeep_telemetry::LogArgs::from_environment().init("warn");
@@ -135,6 +136,7 @@ impl Client {
             credentials,
             rack,
             encrypt,
+            renew_ttl,
             ..Config::from_list(masters, tenant)
         };
         if let Some(streams) = streams {

@@ -31,6 +31,10 @@ class Settings:
     lookup_timeout: float = 0.5
     copies: int = 1
     ttl: float | None = None
+    #: Each `ttl` counts from the last use, so a conversation in use never expires. It is off because a retention rule
+    #: may count from the first save. Set it where the rule counts from the last use. See
+    #: journal/renewing-a-time-to-live.md.
+    renew_ttl: bool = False
     keep: float | None = None
     #: The longest keep that a caller of a vLLM server may ask for, if that is more than `keep`.
     max_request_keep: float | None = None
@@ -84,7 +88,7 @@ class Settings:
             raise Unsupported('"keep" is longer than "ttl", so every keep would be declined')
         if type(settings.copies) is not int or not 1 <= settings.copies <= _MOST_COPIES:
             raise Unsupported(f'"copies" must be a whole number from 1 to {_MOST_COPIES}, not {settings.copies!r}')
-        for name in ("serve_peers", "encrypt", "share_across_tp", "announce_saves", "experimental"):
+        for name in ("serve_peers", "encrypt", "renew_ttl", "share_across_tp", "announce_saves", "experimental"):
             if not isinstance(options.get(name, False), bool):
                 raise Unsupported(f'"{name}" must be true or false, not {options[name]!r}')
         for name in ("listen", "advertise"):
@@ -118,7 +122,7 @@ class Settings:
             options |= {"disk": f"{self.disk}.{rank}" if rank else self.disk, "disk_size": self.disk_size}
         if rank is not None:
             options |= {"listen": _shift_port(self.listen, rank), "advertise": _shift_port(self.advertise, rank)}
-        return Client(list(self.masters), rack=self.rack, encrypt=self.encrypt, **options)
+        return Client(list(self.masters), rack=self.rack, encrypt=self.encrypt, renew_ttl=self.renew_ttl, **options)
 
 
 def mistaken_seconds(name: str, seconds: Any) -> str | None:

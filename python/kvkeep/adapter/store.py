@@ -296,6 +296,9 @@ class Store:
         """Stores one byte, as a sign to other servers. False if it was there already, or can't be stored."""
         if self.available:
             with self._surviving_refusal():
+                # A put would renew the sign of a server that has died.
+                if self.settings.renew_ttl and self.client.exists([key])[0]:
+                    return False
                 return self.client.put(key, b"\0", ttl=ttl) is Status.SAVED
         return False
 

@@ -140,16 +140,41 @@ pub struct PolicyHint {
 }
 
 /// What the writer asked for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StorageOptions {
     /// Zero for never.
     pub expires_unix_s: u32,
+    /// The time to live that a renewal starts again, or zero if none may. Since [`Level::ONE_HISTORY`](kvkeep_protocol::Level::ONE_HISTORY).
+    pub renews_for_s: u32,
     pub copies: u8,
     /// Only earlier releases stored this. A pin is now a [`PinCommand::Pin`].
     pub pinned: bool,
 }
 
+impl BorshSerialize for StorageOptions {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.pinned) | if self.renews_for_s == 0 { 0 } else { Self::RENEWABLE };
+        (self.expires_unix_s, self.copies, flags).serialize(out)?;
+        if self.renews_for_s == 0 { Ok(()) } else { self.renews_for_s.serialize(out) }
+    }
+}
+
+impl BorshDeserialize for StorageOptions {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+        let (expires_unix_s, copies, flags): (_, _, u8) = BorshDeserialize::deserialize_reader(input)?;
+        if flags > Self::RENEWABLE | 1 {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "an object has options that are not known"));
+        }
+        let renews_for_s = if flags & Self::RENEWABLE == 0 { 0 } else { u32::deserialize_reader(input)? };
+        Ok(Self { expires_unix_s, renews_for_s, copies, pinned: flags & 1 != 0 })
+    }
+}
+
 impl StorageOptions {
+    /// A flag in the byte that holds `pinned`. It says that `renews_for_s` follows.
+    const RENEWABLE: u8 = 2;
+
     pub fn expired(self, unix_s: u32) -> bool {
         self.expires_unix_s != 0 && self.expires_unix_s <= unix_s
     }
@@ -224,6 +249,7 @@ impl Command {
             Command::Object(ObjectCommand::Drop { copies, .. })
             | Command::Disk(DiskCommand::SetAbsence { copies, .. }) => copies.len().max(1),
             Command::Object(ObjectCommand::Save(save)) => save.keys().len().min(4),
+            Command::Object(ObjectCommand::Renew { objects, .. }) => objects.len().max(1),
             Command::Pin(PinCommand::Used { chain, .. }) => chain.len().max(1),
             _ => 1,
         }

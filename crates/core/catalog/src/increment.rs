@@ -10,7 +10,7 @@
 //! Since version 9 the names of the runs that ended follow, and the [tables](crate::tables) of those that came or changed.
 //!
 //! Invariant: a disk never has two records of one generation, so a generation says which record has left. It may come back
-//! if it is adopted, so an increment's removals bear only on the records from before it.
+//! if it is adopted or renewed, so an increment's removals bear only on the records from before it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -78,12 +78,14 @@ impl Recorder {
         self.runs.observe(catalog, change);
         let id = |number: NamespaceNumber| self.ids[number.0 as usize];
         match *change {
-            Change::Inserted { slot, .. } => self.added.push(Added {
-                home: id(catalog.namespace_of(slot)),
-                slot,
-                record: *catalog.record(slot),
-                extents: catalog.extents(slot).collect(),
-            }),
+            Change::Inserted { slot, .. } | Change::Renewed(slot) => {
+                let (home, record) = (id(catalog.namespace_of(slot)), *catalog.record(slot));
+                // A renewed record takes the place of its earlier self.
+                if matches!(change, Change::Renewed(_)) {
+                    self.removed.push((home, record.generation, self.added.len()));
+                }
+                self.added.push(Added { home, slot, record, extents: catalog.extents(slot).collect() });
+            }
             Change::Removed(ref removal) => {
                 // A record that takes the place of its own generation is added just before that leaves.
                 let mut others = catalog.copies_in(removal.record.tenant, removal.record.key);

@@ -114,7 +114,7 @@ impl PageFiller {
     #[inline]
     pub fn push(&mut self, mut record: Record, extents: &[Extent]) -> Record {
         record.extent_count = extents.len() as u8;
-        record.footprint = total_length(extents) as u32;
+        record.set_footprint(total_length(extents));
         if let [only] = extents {
             record.set_at(only.offset / BLOCK_BYTES);
         } else {
@@ -248,7 +248,7 @@ impl Pages {
         let (page, row) = self.vacancy(list, namespace);
         self.before_change(page);
         record.extent_count = extents.len() as u8;
-        record.footprint = total_length(extents) as u32;
+        record.set_footprint(total_length(extents));
         record.set_at(if let [only] = extents { only.offset / BLOCK_BYTES } else { self.spill(page, extents) });
         self.pages[page].rows.set(row, record);
         self.live[page].flip(row);
@@ -350,7 +350,7 @@ impl Pages {
         self.overwrite(slot, self.record(slot).after(parent));
     }
 
-    fn overwrite(&mut self, slot: Slot, record: Record) {
+    pub fn overwrite(&mut self, slot: Slot, record: Record) {
         self.before_change(slot.page());
         let rows = &mut self.pages[slot.page()].rows;
         if rows.is_viewed() {
@@ -474,7 +474,7 @@ mod tests {
                 .map(|at| Extent { offset: ((number << 20) + at) * BLOCK_BYTES, length: BLOCK_BYTES })
                 .collect();
             let shape = Shape::lone(extents.len() as u64 * BLOCK_BYTES - 8);
-            let terms = StorageOptions { expires_unix_s: 0, copies: 1, pinned: false };
+            let terms = StorageOptions { expires_unix_s: 0, renews_for_s: 0, copies: 1, pinned: false };
             let record = Record::new(TenantNumber(0), Default::default(), shape, ExtentGeneration(number), terms);
             let slot = pages.insert(&mut list, NamespaceNumber(0), record, &extents);
             assert!(model.insert(slot, (number, extents)).is_none());

@@ -32,7 +32,7 @@ fn save(key: u128, blocks: &[u64]) -> Save {
         replaces: Default::default(),
         places: vec![Allocation { namespace: 1.into(), mount: MountGeneration(1), generation, extents }].into(),
         hint: PolicyHint::default(),
-        terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },
+        terms: StorageOptions { expires_unix_s: 0, renews_for_s: 0, copies: 1, pinned: false },
     }
 }
 
@@ -513,6 +513,7 @@ fn every_field_of_every_record_survives_a_snapshot_of_many_sections() {
         let place = Allocation { namespace, mount, generation: ExtentGeneration::new(Epoch(1), counter), extents };
         let terms = StorageOptions {
             expires_unix_s: (key / 19 % 3) as u32,
+            renews_for_s: (key / 31 % 2 * 86_400) as u32,
             copies: 1 + (key / 23 % 2) as u8,
             pinned: key % 29 == 0,
         };
@@ -721,4 +722,40 @@ fn other_groups_are_logged_from_their_level_on_and_a_retired_one_stays_so() {
     let (read, _) = Catalog::read(&mut &snapshot(&catalog)[..], 1, run_in_turn).unwrap();
     assert_eq!(Vec::from_iter(read.groups()), [(2.into(), false), (3.into(), true)]);
     assert_eq!(Vec::from_iter(read.whole_quotas()), [(2.into(), 6)]);
+}
+
+#[test]
+fn renewals_are_kept_by_snapshots_and_increments() {
+    let terms = StorageOptions { expires_unix_s: 11, renews_for_s: 10, copies: 1, pinned: false };
+    let put = |key| Command::Object(ObjectCommand::Save(Save { terms, ..save(key, &[key as u64]) }));
+    let renew_at = |second, key: u128| {
+        let renew = ObjectCommand::Renew { tenant: name(key).tenant, objects: vec![(key.into(), (key + 1000).into())] };
+        vec![Command::Clock(ClockCommand::Clock(second)), Command::Object(renew)]
+    };
+    let remove = Command::Object(ObjectCommand::Remove { name: name(1), object: 1001.into() });
+    let steps = [
+        (renew_at(2, 1), [Some(13), None]),
+        ([vec![put(2)], renew_at(3, 2), renew_at(4, 2)].concat(), [Some(13), Some(15)]),
+        ([renew_at(5, 1), vec![remove]].concat(), [None, Some(15)]),
+        (renew_at(15, 2), [None, Some(15)]),
+    ];
+    let (mut catalog, mut stored) = (after([put(1)]), Vec::<(_, Vec<Vec<u8>>)>::new());
+    for (position, (commands, expected)) in (99..).zip(steps) {
+        stored.push((snapshot(&catalog), Vec::new()));
+        let (mut recorder, mut increment) = (Recorder::new(&catalog), Vec::new());
+        for command in commands {
+            let mut changes = Vec::new();
+            catalog.apply(position, &command, &mut changes);
+            changes.iter().for_each(|change| recorder.observe(&catalog, change));
+        }
+        recorder.finish(&catalog).write(&mut increment, 0, |_| 0).unwrap();
+        for (base, increments) in &mut stored {
+            increments.push(increment.clone());
+            let increments = increments.iter().map(|it| StoredIncrement::read(&mut &it[..]).unwrap()).collect();
+            let merged = Catalog::read_with(&mut &base[..], increments, 2, |rank, _| rank, run_in_turn).unwrap().0;
+            let expected = expected.map(|it| it.map(|expires_unix_s| StorageOptions { expires_unix_s, ..terms }));
+            assert_eq!([1, 2].map(|key| merged.holder(name(key)).map(Record::terms)), expected, "{position}");
+            assert_eq!(merged.records(), catalog.records());
+        }
+    }
 }

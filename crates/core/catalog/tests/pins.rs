@@ -40,7 +40,7 @@ fn save(key: u128, serial: u64, pinned: bool) -> Command {
         replaces: Default::default(),
         places: vec![Allocation { namespace: 1.into(), mount: MountGeneration(1), generation, extents }].into(),
         hint: PolicyHint::default(),
-        terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned },
+        terms: StorageOptions { expires_unix_s: 0, renews_for_s: 0, copies: 1, pinned },
     }))
 }
 

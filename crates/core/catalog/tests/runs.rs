@@ -117,7 +117,7 @@ impl World {
             replaces: Few::new(),
             places: DISKS[..copies].iter().map(|&disk| self.place(disk)).collect(),
             hint: PolicyHint::default(),
-            terms: StorageOptions { expires_unix_s: 0, copies: copies as u8, pinned: false },
+            terms: StorageOptions { expires_unix_s: 0, renews_for_s: 0, copies: copies as u8, pinned: false },
         }
     }
 

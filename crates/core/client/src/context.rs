@@ -10,7 +10,8 @@ use kvkeep_protocol::{
 
 use crate::{
     CallError, CallId, Cause, Effect, Failure, Job, Outcome, chain_ends::ChainEnds, group::Group, masters::Masters,
-    matches::Matches, peers::Peers, piece::Ranges, tally::Tally, timing::Terms, transfers::Transfers,
+    matches::Matches, peers::Peers, piece::Ranges, renewals::Renewals, tally::Tally, timing::Terms,
+    transfers::Transfers,
 };
 
 pub(crate) type FillRandom = dyn FnMut(&mut [u8]) + Send;
@@ -24,6 +25,7 @@ pub(crate) struct Process {
     pub effects: Vec<Effect>,
     pub rack: RackId,
     pub has_local_cache: bool,
+    pub renews_ttl: bool,
     /// Of all that this client has saved or found.
     pub largest_block: u64,
     pub fill_random: Box<FillRandom>,
@@ -52,6 +54,8 @@ pub(crate) struct Context<'a> {
     pub matches: &'a mut Matches,
     pub chain_ends: &'a mut ChainEnds,
     pub tally: &'a mut Tally,
+    /// If the client renews times to live.
+    pub renewals: Option<&'a mut Renewals>,
     pub own_disk: Option<NamespaceId>,
     pub former_disk: Option<NamespaceId>,
 }
@@ -75,6 +79,7 @@ impl Process {
             matches: &mut group.matches,
             chain_ends: &mut group.chain_ends,
             tally: &mut group.tally,
+            renewals: self.renews_ttl.then_some(&mut group.renewals),
             own_disk: group.own_disk,
             former_disk: group.former_disk,
         }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use kvkeep_protocol::{ClusterId, ConnectionId, ExtentGeneration, NamespaceId, Time, objects::Request};
 
 use crate::{
-    CallError, Effect, chain_ends::ChainEnds, choice::Preference, masters::Masters, matches::Matches, tally::Tally,
-    timing::earliest,
+    CallError, Effect, chain_ends::ChainEnds, choice::Preference, masters::Masters, matches::Matches,
+    renewals::Renewals, tally::Tally, timing::earliest,
 };
 
 #[derive(Default)]
@@ -19,6 +19,7 @@ pub(crate) struct Group {
     pub matches: Matches,
     pub chain_ends: ChainEnds,
     pub tally: Tally,
+    pub renewals: Renewals,
     pub own_disk: Option<NamespaceId>,
     pub former_disk: Option<NamespaceId>,
     /// No master has let the client in.
@@ -46,7 +47,7 @@ impl Group {
     /// A report waits for a primary, so that what a failover cost is not lost with it.
     pub fn wake_at(&self) -> Option<Time> {
         let tell_at = earliest([self.tally.report_at(), self.tally.key_space_at()]);
-        earliest([self.masters.wake_at(), tell_at.filter(|_| self.masters.has_primary())])
+        earliest([self.masters.wake_at(), self.renewals.wake_at(), tell_at.filter(|_| self.masters.has_primary())])
     }
 
     pub fn tick(&mut self, now: Time, out: &mut Vec<Effect>) {

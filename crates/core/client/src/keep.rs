@@ -131,7 +131,8 @@ impl Task for KeptSave {
             return Step::Done(self.outcome(None));
         }
         let retry_at = self.backoff.pending(cx.now);
-        if self.asked.is_none() && retry_at.is_none() {
+        let awaits_renewal = cx.renewals.as_ref().is_some_and(|renewals| renewals.holds_up(self.terms.id));
+        if self.asked.is_none() && retry_at.is_none() && !awaits_renewal {
             self.ask(cx);
         }
         Step::Wait(retry_at)

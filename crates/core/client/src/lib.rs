@@ -24,6 +24,7 @@ mod piece;
 mod recompute;
 mod referral;
 mod remove;
+mod renewals;
 mod save;
 mod slot;
 mod stream;

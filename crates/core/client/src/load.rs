@@ -549,6 +549,14 @@ impl Load {
             Goal::Bytes => cx.tally.loaded(cx.now, &self.terms, self.prefix, self.asked, self.slots.from(0)),
             goal => cx.tally.probed(cx.now, self.slots.from(0), goal.miss_weight(), !goal.is_use()),
         }
+        if let Some(renewals) = cx.renewals.as_mut().filter(|_| self.goal.is_use()) {
+            // The blocks of a run share their time to live, so one key stands for all.
+            let mut last = None;
+            let runs = self.slots.from(0).iter().filter(|slot| {
+                slot.stored.as_ref().is_some_and(|stored| last.replace(stored.object) != Some(stored.object))
+            });
+            renewals.note(cx.now, runs.map(|slot| self.slots.keys[slot.buffers.start]), self.prefix, None);
+        }
         if let Some((id, _)) = self.lookup.take() {
             cx.masters.forget(id);
         }

@@ -90,6 +90,7 @@ impl Machine {
             effects: Vec::new(),
             rack: RackId::NONE,
             has_local_cache: false,
+            renews_ttl: false,
             largest_block: 0,
             removals: u64::from_le_bytes(*salt.first_chunk().expect("it is longer")) / 2,
             to_wake: Vec::new(),
@@ -141,6 +142,11 @@ impl Machine {
     /// Has every load try the machine's cache before it reads from a node.
     pub fn use_local_cache(&mut self) {
         self.process.has_local_cache = true;
+    }
+
+    /// Makes the times to live of this client's saves renewable, and has its loads and saves renew those of the blocks that they use.
+    pub fn renew_ttls(&mut self) {
+        self.process.renews_ttl = true;
     }
 
     /// Has the client tell nodes that its local cache is served at this address, so that they can name it to other readers.
@@ -282,7 +288,10 @@ impl Machine {
         while let Some(&call) = self.calls.keys().next() {
             self.cancel(now, call);
         }
-        self.groups.iter_mut().for_each(|group| group.report(&mut self.process.effects));
+        for group in &mut self.groups {
+            group.renewals.close(&mut group.masters, &mut self.process.effects);
+            group.report(&mut self.process.effects);
+        }
     }
 
     /// Answers an [`Effect::Plan`], with each buffer's [stored bytes](crate::chunks::Encoding::stored_bytes).
@@ -441,6 +450,8 @@ impl Machine {
     /// Tells calls of their transfers' ends, which may end other transfers and make room for more.
     fn deliver_ends(&mut self) {
         loop {
+            let Process { now, ref mut effects, ref mut to_wake, .. } = self.process;
+            self.groups.iter_mut().for_each(|group| group.renewals.advance(now, &mut group.masters, effects, to_wake));
             let mut calls = BTreeSet::from_iter(mem::take(&mut self.process.to_wake));
             while let Some(&Job { call, buffer, ref begin, .. }) = self.process.transfers.next_read() {
                 let id = begin.id;

@@ -276,6 +276,7 @@ impl Save {
             will_keep: self.keep.is_some(),
             great_depths: indexes.iter().filter_map(|&index| self.chain.great_depth(index)).collect(),
             names_gaps: true,
+            is_renewable: cx.renewals.is_some(),
             counts_on_parent: indexes[0] == 0 && self.chain.parent().is_some_and(|it| cx.chain_ends.contains(it)),
         };
         let ask = if self.was_granted { Masters::ask_first } else { Masters::ask };
@@ -422,6 +423,11 @@ impl Save {
             (Some(end), _) if self.chain.is_prefix => cx.chain_ends.note(self.chain.key(end)),
             (None, Some(parent)) if self.declined_from == Some(0) => cx.chain_ends.forget(parent),
             _ => {}
+        }
+        if let Some(renewals) = &mut cx.renewals {
+            let existing = (0..answers.len()).filter(|&at| answers[at].status == Status::Exists);
+            let used = self.chain.parent().into_iter().chain(existing.map(|at| self.chain.key(at)));
+            renewals.note(cx.now, used, self.chain.is_prefix, self.keep.map(|_| self.terms.id));
         }
         cx.tally.saved(cx.now, &answers);
         Outcome::Answers(answers)

@@ -24,6 +24,8 @@ pub const LOOKUP_WINDOW: usize = 16 * MAX_BATCH;
 pub const MAX_LOOKUP_WAIT: Duration = Duration::from_secs(1);
 /// Blocks before those of a save that it can pin along with its own: 256 KiB of keys.
 pub const MAX_LEADING: usize = 16 * MAX_BATCH;
+/// A client tries for this long to tell a primary of a use that renews a time to live. That outlasts a failover.
+pub const MAX_RENEWAL_DELAY: Duration = Duration::from_secs(5);
 /// The longest that a save may ask to be kept. A drain or a lowered quota may have to wait as long.
 pub const MAX_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A chain that takes several requests asks for its head to be kept longer, by the time that its call has left or by this much.

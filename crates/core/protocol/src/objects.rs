@@ -55,6 +55,8 @@ pub enum Request {
     /// At any master: some of a prompt's keys, head first, from a client that is choosing among groups. Answered at once by
     /// [`Reply::Probed`].
     Probe(Vec<KeyDigest>),
+    /// These blocks have been used. Answered by [`Reply::Renewed`] once the log holds that. Safe to send again, to any primary.
+    Renew(Renew),
 }
 
 /// How long a [`Request::Waiting`] holds, at least.
@@ -74,6 +76,7 @@ impl Request {
             Self::Keep(keep) => keep.keys.len(),
             Self::Abort(objects) => objects.len(),
             Self::Probe(keys) => keys.len(),
+            Self::Renew(renew) => renew.keys.len(),
             Self::Slow(copies) => copies.len(),
             Self::Unreachable(disks) => disks.len(),
             Self::Unsaved(runs) => count_keys(runs),
@@ -114,6 +117,7 @@ pub enum Reply {
     #[wire(unknown)]
     Unsupported(String),
     Probed(Probed),
+    Renewed,
 }
 
 /// A hint. It may be out of date.
@@ -251,6 +255,9 @@ pub struct Reserve {
     /// The client has seen the first object's parent stored, so the chain is declined if that is missing.
     #[wire(added)]
     pub counts_on_parent: bool,
+    /// A [`Renew`] may start the time to live again. Masters that don't know this, or may not log it yet, make it a hard limit.
+    #[wire(added)]
+    pub is_renewable: bool,
 }
 
 /// A block of another chain, which may not be stored yet, or ever.
@@ -290,6 +297,7 @@ impl Reserve {
             great_depths: Vec::new(),
             names_gaps: false,
             counts_on_parent: false,
+            is_renewable: false,
         }
     }
 }
@@ -440,6 +448,15 @@ pub enum Removed {
     Miss,
     /// `Done` or `Miss`, but too few witnesses are up. The remove is unavailable.
     Unwitnessed,
+}
+
+/// Starts the time to live again of each object that was saved as [renewable](Reserve::is_renewable), and has not expired.
+#[derive(Clone, Debug, PartialEq, Wire)]
+pub struct Renew {
+    /// Each with whether to renew the blocks before it too, as they were saved.
+    pub keys: Vec<(KeyDigest, bool)>,
+    /// Even an object that would gain very little is renewed, since a [`Keep`] will follow.
+    pub is_exact: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Wire)]

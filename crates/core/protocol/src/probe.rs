@@ -125,6 +125,10 @@ pub enum Guard {
     TagChecked,
     /// Broken: each master expires objects by its own wall clock.
     LoggedClock,
+    /// Broken: a renewal lengthens a time to live that was saved as a hard limit.
+    PlainTtlStands,
+    /// Broken: a renewal brings back an object that has expired.
+    ExpiryIsFinal,
     /// Broken: a promotion believes the fastest wall clock.
     ClocksAgree,
     /// Broken: a load whose known copies are all gone is a miss at its deadline, with no master's word.

@@ -114,6 +114,9 @@ impl Driver {
     ) -> Result<(Arc<Self>, MasterLinks), Error> {
         let mut machine = Machine::with_randomness(config.settings, random::fill);
         machine.set_rack(config.rack.as_deref());
+        if config.renew_ttl {
+            machine.renew_ttls();
+        }
         if local.is_some() {
             machine.use_local_cache();
         }

@@ -60,6 +60,7 @@ impl Draw {
             great_depths: Vec::new(),
             names_gaps: false,
             counts_on_parent: false,
+            is_renewable: false,
         }
     }
 

@@ -119,11 +119,18 @@ impl World {
             % self.plan.max_object_bytes
     }
 
+    fn renews(&self, client: HostId) -> bool {
+        self.plan.renews && (client - self.client_hosts().start).is_multiple_of(2)
+    }
+
     pub fn start_client(&mut self, host: HostId) {
         let mut machine =
             Machine::new(Settings { streams: self.rng.random_range(1..=4), ..Settings::default() }, self.rng.random());
         if self.plan.local_cache {
             machine.use_local_cache();
+        }
+        if self.renews(host) {
+            machine.renew_ttls();
         }
         // A block of three chunks is then read in ranges.
         machine.read_in_ranges_of(1);
@@ -201,7 +208,9 @@ impl World {
         match (self.rng.random_range(kinds), self.clients[&host].locations.choose(&mut self.rng).cloned()) {
             (0..=6, _) => {
                 let copies = if self.rng.random_ratio(1, 4) && !self.plan.roomy { 2 } else { 1 };
-                let ttl = [BRIEF_LIFE, LONG_LIFE].get(self.rng.random_range(0..20)).copied();
+                let ttl = [BRIEF_LIFE, LONG_LIFE]
+                    .get(self.rng.random_range(0..if self.plan.renews { 4 } else { 20 }))
+                    .copied();
                 let pin = self.rng.random_ratio(1, if self.plan.pins_often { 2 } else { 20 });
                 let keeps = self.plan.keeps && self.rng.random();
                 let keep = keeps.then(|| Duration::from_secs(1 << self.rng.random_range(0..4)));
@@ -267,6 +276,7 @@ impl World {
                         .zip(sizes)
                         .map(|(&name, &size)| Value::new(name, size, is_brief, options.key_space, &mut self.rng)),
                 );
+                values.iter().for_each(|value| value.renews_for.set(options.ttl.filter(|_| self.renews(host))));
                 self.oracle.offering(&values, timeout);
                 let (tenant, protects) = (self.tenant_of(host), options.pin || keep.is_some());
                 self.oracle.protecting(keys.iter().filter(|_| protects).map(|&key| Name { tenant, key }));

@@ -48,6 +48,9 @@ struct Args {
     /// Has most puts name a key space, and purges one about every second.
     #[arg(long)]
     key_spaces: bool,
+    /// Gives half of the puts a time to live, which every other client renews.
+    #[arg(long)]
+    renew: bool,
     /// Has the clients save what they could not load, as engines do.
     #[arg(long)]
     save_again: bool,
@@ -115,6 +118,7 @@ fn main() -> anyhow::Result<ExitCode> {
             pins_often: args.pins,
             keeps: args.keeps,
             key_spaces: args.key_spaces,
+            renews: args.renew,
             saves_again: args.save_again,
             ..plan
         };

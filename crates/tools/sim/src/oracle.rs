@@ -18,6 +18,7 @@ mod keeps;
 mod pins;
 mod privacy;
 mod racks;
+mod renewals;
 mod subtrees;
 mod surplus;
 mod tree;
@@ -105,6 +106,8 @@ pub struct Value {
     /// Its time to live ends within the run. No other's does.
     is_brief: bool,
     key_space: Option<KeySpaceTag>,
+    /// Its time to live, if its writer lets that be renewed.
+    pub renews_for: Cell<Option<Duration>>,
 }
 
 impl Value {
@@ -128,6 +131,7 @@ impl Value {
             confirmed: Cell::new(false),
             is_brief,
             key_space,
+            renews_for: Cell::new(None),
         })
     }
 }
@@ -450,7 +454,9 @@ impl Oracle {
             self.before(&command);
             self.note_heirs(index, &command);
             self.note_extras(&command);
+            let expiries = self.expiries(&command);
             self.catalog.apply(index, &command, &mut changes);
+            self.check_renewals(&command, expiries);
             changes.iter().for_each(|change| self.follow_chains(index, change));
             changes.into_iter().for_each(|change| self.observe(&command, change));
             self.after(&command);

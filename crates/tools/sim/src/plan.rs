@@ -92,6 +92,8 @@ pub struct Plan {
     pub pins_often: bool,
     /// Whether half of the puts ask to be kept for some seconds, with heads that they only name.
     pub keeps: bool,
+    /// Whether half of the puts have a time to live, and every other client renews those.
+    pub renews: bool,
     /// Whether a client saves what it could not load, with no options, as an engine does.
     pub saves_again: bool,
     /// Whether neighbouring blocks have one size, so that saves pack them into runs, and prompts branch.
@@ -151,6 +153,7 @@ impl Plan {
             has_partial_faults: false,
             pins_often: false,
             keeps: false,
+            renews: false,
             saves_again: false,
             packs: false,
             streams: false,

@@ -114,6 +114,9 @@ impl Machine {
             FromMaster::Reply(sending, reply) => {
                 let Some(answered) = group.masters.replied(now, connection, sending, reply) else { return };
                 let call = answered.call;
+                if call == crate::renewals::NO_CALL {
+                    return group.renewals.replied(now, answered.reply, &mut self.process.to_wake);
+                }
                 let Some(active) = self.calls.get_mut(&call) else { return };
                 match active.work.replied(&mut self.process, &mut self.groups, number, answered) {
                     Ok(()) => self.advance(call),

@@ -10,6 +10,7 @@ mod overload;
 mod peers;
 mod ranges;
 mod recompute;
+mod renewals;
 mod reports;
 mod runs;
 mod saves;

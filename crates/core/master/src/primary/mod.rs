@@ -19,6 +19,7 @@ mod pinning;
 mod purges;
 mod quotas;
 mod reads;
+mod renewals;
 mod room;
 mod sweeps;
 
@@ -42,6 +43,7 @@ use self::{
     pinning::Pins,
     purges::Purges,
     reads::Reads,
+    renewals::Renewals,
     room::{
         eviction::Evictions,
         grants::{Admission, Declined},
@@ -80,6 +82,7 @@ pub(crate) struct Primary {
     copies: Copies,
     relief: Relief,
     sweeps: Sweeps,
+    renewals: Renewals,
     pub handover: Handover,
     purges: Purges,
     admin: Admin,
@@ -116,6 +119,7 @@ impl Primary {
             copies: Copies::new(now),
             relief: Relief::default(),
             sweeps: Sweeps::new(catalog),
+            renewals: Renewals::new(hash_seed),
             handover: Handover::default(),
             purges: Purges::default(),
             admin: Admin::default(),

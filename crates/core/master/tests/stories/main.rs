@@ -26,6 +26,7 @@ mod puts;
 mod queue;
 mod racks;
 mod relief;
+mod renewals;
 mod restored_disks;
 mod runs;
 mod saved_again;

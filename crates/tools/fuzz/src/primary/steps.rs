@@ -98,6 +98,7 @@ fn save(world: &mut World, draw: &mut Draw) {
         great_depths: Vec::new(),
         names_gaps: false,
         counts_on_parent: false,
+        is_renewable: false,
     };
     world.request(client, Request::Reserve(reserve));
 }

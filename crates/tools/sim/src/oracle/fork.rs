@@ -346,7 +346,7 @@ mod tests {
             replaces: Default::default(),
             places: vec![Allocation { namespace, mount: first, generation: GENERATION, extents }].into(),
             hint: PolicyHint::default(),
-            terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },
+            terms: StorageOptions { expires_unix_s: 0, renews_for_s: 0, copies: 1, pinned: false },
         };
         let mut commands = vec![Command::Term(TermCommand::Promote { nonce: 7, at_least: Epoch(0) })];
         commands.extend((1..=3).map(mount));

@@ -56,6 +56,7 @@ impl Primary {
             Request::Keep(keep) => {
                 self.pins.keep(cx, &self.namespaces.directory(), &self.reservations, (caller, tenant), keep);
             }
+            Request::Renew(renew) => self.renewals.request(cx, &mut self.sweeps, caller, tenant, &renew),
             Request::Abort(objects) => {
                 // Its call has ended, or has a block to start over, which it can't ask for until it has its answer.
                 self.placement

@@ -218,7 +218,7 @@ mod tests {
             replaces: Default::default(),
             places: vec![from.clone()].into(),
             hint: PolicyHint { rank: 0, parent: None },
-            terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },
+            terms: StorageOptions { expires_unix_s: 0, renews_for_s: 0, copies: 1, pinned: false },
         })));
         let copies = vec![CopyName { name, copy: CopyId { generation: from.generation, object } }];
         let moves = [
