@@ -95,6 +95,8 @@ enum Command {
     Credentials(credentials::Args),
     /// Serve a cluster's status page on this machine
     Watch(watch::Args),
+    /// Say how many nodes a model needs, for a rate of requests and a retention
+    Size(kvkeep_policy_bench::estimate::Args),
     /// Measure a cluster, or one part of kvkeep
     #[command(subcommand)]
     Bench(Bench),
@@ -164,6 +166,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Purge(args) => tenants::purge(args),
         Command::Credentials(args) => credentials::run(args),
         Command::Watch(args) => watch::run(args),
+        Command::Size(args) => kvkeep_policy_bench::estimate::run(args),
         Command::Chaos(args) => kvkeep_chaos::run(args),
         #[cfg(feature = "next-release")]
         Command::Note { note, operator } => operator.open()?.request(kvkeep_protocol::admin::AdminRequest::Note(note)),

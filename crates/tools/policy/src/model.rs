@@ -68,15 +68,19 @@ enum Dtype {
 }
 
 impl Blocks {
-    /// Over all ranks, before compression. `shown_tokens` is what a trace shows of a block.
-    pub fn bytes(&self, shown_tokens: Option<u32>) -> Option<u64> {
-        let token_bytes = self.model.map(|model| match (model, self.kv_dtype) {
+    /// Over all ranks, before compression.
+    pub fn token_bytes(&self) -> Option<u64> {
+        self.model.map(|model| match (model, self.kv_dtype) {
             (PerToken::Bytes(bytes), _) | (PerToken::Values(bytes), Dtype::Fp8) => bytes,
             (PerToken::Values(values), Dtype::Bfloat16 | Dtype::Float16) => 2 * values,
             (PerToken::Values(values), Dtype::Float32) => 4 * values,
-        });
+        })
+    }
+
+    /// The same for a block. `shown_tokens` is what a trace shows of one.
+    pub fn bytes(&self, shown_tokens: Option<u32>) -> Option<u64> {
         let tokens = self.block_tokens.or(shown_tokens).unwrap_or(USUAL_BLOCK_TOKENS);
-        token_bytes.map(|bytes| bytes * u64::from(tokens)).or(self.block_size)
+        self.token_bytes().map(|bytes| bytes * u64::from(tokens)).or(self.block_size)
     }
 
     /// A warning, unless the trace confirms the tokens in a block.
