@@ -108,8 +108,13 @@ class AsyncClient:
         ttl: float | None = None,
         pin: bool = False,
         keep: float | None = None,
+        key_space: str | None = None,
     ) -> Status:
-        return (await self.put_many([key], [buffer], timeout=timeout, copies=copies, ttl=ttl, pin=pin, keep=keep))[0]
+        return (
+            await self.put_many(
+                [key], [buffer], timeout=timeout, copies=copies, ttl=ttl, pin=pin, keep=keep, key_space=key_space
+            )
+        )[0]
 
     async def put_many(
         self,
@@ -121,8 +126,11 @@ class AsyncClient:
         ttl: float | None = None,
         pin: bool = False,
         keep: float | None = None,
+        key_space: str | None = None,
     ) -> list[Status]:
-        return statuses(await self._run(Request("put", keys, buffers, timeout, copies, ttl, pin, keep=keep)))
+        return statuses(
+            await self._run(Request("put", keys, buffers, timeout, copies, ttl, pin, keep=keep, key_space=key_space))
+        )
 
     async def save_prefix(
         self,
@@ -134,6 +142,7 @@ class AsyncClient:
         ttl: float | None = None,
         pin: bool = False,
         keep: float | None = None,
+        key_space: str | None = None,
         skipped: int = 0,
         beside: Sequence[Key] = (),
     ) -> list[Status]:
@@ -149,6 +158,7 @@ class AsyncClient:
                     pin,
                     skipped=skipped,
                     keep=keep,
+                    key_space=key_space,
                     beside=beside,
                 )
             )

@@ -170,6 +170,7 @@ class Client:
         ttl: float | None = None,
         pin: bool = False,
         keep: float | None = None,
+        key_space: str | None = None,
     ) -> Status:
         """Stores an object: `SAVED`, `EXISTS`, `BUSY`, `DECLINED` or `UNAVAILABLE`.
 
@@ -177,7 +178,9 @@ class Client:
         With `keep`, it is `SAVED` or `EXISTS` only if it will not be evicted for that many seconds. Otherwise it is
         `DECLINED`, and `last_cause` says why.
         """
-        return self.put_many([key], [buffer], timeout=timeout, copies=copies, ttl=ttl, pin=pin, keep=keep)[0]
+        return self.put_many(
+            [key], [buffer], timeout=timeout, copies=copies, ttl=ttl, pin=pin, keep=keep, key_space=key_space
+        )[0]
 
     def put_many(
         self,
@@ -189,9 +192,12 @@ class Client:
         ttl: float | None = None,
         pin: bool = False,
         keep: float | None = None,
+        key_space: str | None = None,
     ) -> list[Status]:
         """As `put`, for each key."""
-        return statuses(self._run(Request("put", keys, buffers, timeout, copies, ttl, pin, keep=keep)))
+        return statuses(
+            self._run(Request("put", keys, buffers, timeout, copies, ttl, pin, keep=keep, key_space=key_space))
+        )
 
     def save_prefix(
         self,
@@ -203,6 +209,7 @@ class Client:
         ttl: float | None = None,
         pin: bool = False,
         keep: float | None = None,
+        key_space: str | None = None,
         skipped: int = 0,
         beside: Sequence[Key] = (),
     ) -> list[Status]:
@@ -223,6 +230,7 @@ class Client:
                     pin,
                     skipped=skipped,
                     keep=keep,
+                    key_space=key_space,
                     beside=beside,
                 )
             )

@@ -164,9 +164,12 @@ class Queue:
         ttl: float | None = None,
         pin: bool = False,
         keep: float | None = None,
+        key_space: str | None = None,
         group: int | None = None,
     ) -> int:
-        return self._submit(Request("put", keys, buffers, timeout, copies, ttl, pin, keep=keep, group=group))
+        return self._submit(
+            Request("put", keys, buffers, timeout, copies, ttl, pin, keep=keep, key_space=key_space, group=group)
+        )
 
     def submit_save_prefix(
         self,
@@ -178,6 +181,7 @@ class Queue:
         ttl: float | None = None,
         pin: bool = False,
         keep: float | None = None,
+        key_space: str | None = None,
         skipped: int = 0,
         beside: Sequence[Key] = (),
         group: int | None = None,
@@ -193,6 +197,7 @@ class Queue:
                 pin,
                 skipped=skipped,
                 keep=keep,
+                key_space=key_space,
                 beside=beside,
                 group=group,
             )

@@ -70,6 +70,8 @@ class SaveOptions(NamedTuple):
     beside: Sequence[bytes] = ()
     #: Whether its request will ask for a keep of its own.
     is_for_keep: bool = False
+    #: The id under which `kvkeep status` counts the blocks. By default, that of the key space which was last shown.
+    key_space: str | None = None
 
 
 PLAIN_SAVE = SaveOptions()
@@ -439,6 +441,7 @@ class Store:
                         keep=keep,
                         skipped=skipped,
                         beside=options.beside,
+                        key_space=options.key_space,
                     )
             return []
 

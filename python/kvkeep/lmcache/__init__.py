@@ -28,7 +28,7 @@ from ..adapter.settings import Settings
 from ..adapter.store import LEAST_KEEP_S, Hit, Store, stored
 from .borrowed import BorrowedChunks
 from .prefill import PrefillHints
-from .salts import PrefetchSalts, is_marked, without_path
+from .salts import PrefetchSalts, is_marked, key_space_of, without_path
 
 __all__ = ["Connector"]
 
@@ -145,7 +145,9 @@ class Connector:
             # As in `Store._put`.
             settings = self._settings
             keep = LEAST_KEEP_S if settings.disk and settings.keep and time.monotonic() >= self._plain_until else None
-            return self._queue.submit_put(ours, buffers, copies=settings.copies, ttl=settings.ttl, keep=keep)
+            return self._queue.submit_put(
+                ours, buffers, key_space=key_space_of(keys), copies=settings.copies, ttl=settings.ttl, keep=keep
+            )
 
         return self._submit(keys, submit if self._takes(keys) and self._store.takes_saves else None, judge)
 

@@ -38,6 +38,11 @@ def is_marked(key: str) -> bool:
     return _MARK in key.partition("@")[0]
 
 
+def key_space_of(keys: Sequence[str]) -> str | None:
+    """The id of the engine that made one request's keys, which ends their salt."""
+    return keys[0].rpartition("-")[2] if keys and is_marked(keys[0]) else None
+
+
 def without_path(key: str) -> str:
     """The model's own name is its path as a rule. Our connector's salt knows the weights by their contents."""
     return key[key.partition("@")[0].rindex(_MARK) :] if is_marked(key) else key

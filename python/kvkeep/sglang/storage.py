@@ -258,7 +258,8 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             if not (names := names[:-unsound]):
                 return 0
         # No such key is stored. It is the same for every rank and pool that saves up to this page.
-        options, chains = SaveOptions(skipped, beside=[keyspace.key(names[-1])]), pool.chains(keyspace, names)
+        options = SaveOptions(skipped, beside=[keyspace.key(names[-1])], key_space=str(keyspace))
+        chains = pool.chains(keyspace, names)
         saved = min(
             store.save(head + chain, pages[: len(names)], deadline, options)
             for head, chain, pages in zip(heads, chains, parts, strict=True)

@@ -97,6 +97,7 @@ class Blocks:
         pages = Pages([*states, trial.stamp.values.repeat(len(keys), 1, 1)])
         blocks = [[block] for block in range(cached, len(keys))]
         deadline = time.monotonic() + self._store.timeout
+        options = options._replace(key_space=str(shared_keyspace(trial)))
         cached += self.mover(trial).save(keys, pages, blocks, pages.written(), deadline, options)
         # That counts the blocks that another worker is still sending, and may fail to.
         return self._count(keys[:cached])

@@ -203,12 +203,10 @@ class Worker:
         if not self._is_sound(transfer, after):
             self._count_dropped([transfer])
             return 0
-        saved = []
+        saved, options = [], transfer.options._replace(key_space=str(save.keyspace))
         for shard, pages in self._parts[transfer.group]:
             keys = object_keys(save.keyspace, shard, transfer.group, transfer.names)
-            saved.append(
-                self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.options, save.cluster)
-            )
+            saved.append(self._mover.save(keys, pages, transfer.blocks, after, deadline, options, save.cluster))
         return min(saved)
 
     def _count_dropped(self, transfers: list[Transfer]) -> None:

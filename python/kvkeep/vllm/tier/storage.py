@@ -264,7 +264,8 @@ class KvkeepTier(tiering.SecondaryTierManager):  # type: ignore[misc]
         skipped = max(0, first - 1) if is_full and not self.store.settings.keep else 0
         chain = prompt.chain(group, skipped if is_full else first, end)
         store = self.store.of(prompt.found.result().route.target)
-        return store.save(chain, self._rows(run), deadline, SaveOptions(skipped, prompt.tracked.ttl))
+        options = SaveOptions(skipped, prompt.tracked.ttl, key_space=str(prompt.tracked.keyspace))
+        return store.save(chain, self._rows(run), deadline, options)
 
     def _rows(self, items: list[_Item]) -> list[Any]:
         rows = numpy.asarray(self._primary_kv_view)
