@@ -11,6 +11,7 @@ import shutil
 import signal
 import subprocess
 import threading
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -313,7 +314,7 @@ def test_the_page_and_status_say_why_blocks_miss(start, page):
         row = printed.stdout.rstrip().rpartition("\n")[2]
         shares = [re.findall(r"[\d.]+(?=%)", text) for text in (row, page.locator("#misses tr").last.inner_text())]
         shown, drawn = ([float(share) for share in found] for found in shares)
-        return len(shown) == 9 and shown == pytest.approx(drawn, abs=0.11) and shown[0] > 0 and shown[7] > 0 and shown
+        return len(shown) == 11 and shown == pytest.approx(drawn, abs=0.11) and shown[0] > 0 and shown[9] > 0 and shown
 
     never_saved, evicted, *_, hit_rate, at_twice = wait_for(agree, "the page to agree with status")
     assert evicted > never_saved and at_twice > hit_rate
@@ -483,3 +484,83 @@ def test_one_page_shows_every_group_and_outlives_the_first(stack, tmp_path, page
     os.kill(cluster.processes[cluster.addresses[0]]["pid"], signal.SIGKILL)
     expect(page.locator("#headline")).to_contain_text("Degraded: group 0 is down")
     expect(page.locator("#namespaces .open")).to_have_count(3)
+
+
+def printed_status(cluster):
+    command = [KVKEEP, "status", "--masters", ",".join(cluster.addresses)]
+    return subprocess.run(command, capture_output=True, text=True).stdout
+
+
+def test_expired_blocks_call_for_a_longer_ttl_and_not_for_more_disks(start, page):
+    cluster = start(nodes=1, disk_size="8MiB")
+    client, keys = cluster.client(), [f"{number}" for number in range(40)]
+    for key in keys:
+        wait_for(lambda key=key: client.put(key, value(key, 256 * KIB), ttl=3) in (Status.SAVED, Status.EXISTS))
+    wait_for(lambda: cluster.status()["objects"] == 0, "the sweep")
+    assert [client.get(key) for key in keys] == [None] * 40
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expected = {"Expired": "100.0%", "Hit rate": "0.0%", "At twice the disks": "0.0%"}
+    wait_for(lambda: expected.items() <= causes(page).items(), "the causes")
+    expect(page.locator("#advice")).to_contain_text(advice := "100% had expired. A longer `ttl`")
+    assert advice in printed_status(cluster)
+
+
+def test_putting_a_stored_key_saves_nothing(start, page):
+    cluster = start(nodes=1)
+    client = cluster.client()
+    assert [client.put("key", b"x") for _ in range(50)] == [Status.SAVED] + [Status.EXISTS] * 49
+    wait_for(lambda: cluster.status()["outcomes"]["existing_blocks"] == 49, "the client's report")
+    assert cluster.status()["outcomes"]["saved_blocks"] == 1
+
+
+@pytest.mark.parametrize("stopped", ["nodes", "witnesses"])
+def test_a_cluster_that_has_a_primary_and_cannot_serve_is_down_and_shows_no_rates(start, stack, page, stopped):
+    cluster = start(masters=3, nodes=3)
+    keep_busy(stack, cluster)
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect_live_figures(page)
+    (old := cluster.primary()).kill()
+    expect(page.locator("#takeover")).to_contain_text("is serving")
+    if stopped == "witnesses":
+        # Masters that have all restarted need most of their witnesses.
+        for process in [master for master in cluster.masters if master is not old] + cluster.nodes[1:]:
+            process.kill()
+        for master in cluster.masters:
+            master.start()
+        wait_for(lambda: any("hide earlier" in it["message"] for it in cluster.status().get("problems", [])))
+    else:
+        for node in cluster.nodes:
+            node.kill()
+    expect(page.locator("#headline")).to_have_text(re.compile("^Down: [23] of 3 disks"))
+    expect(page.locator("#takeover")).to_be_hidden()
+    expect(page.get_by_label("Traffic").locator("p")).to_have_text(["\N{EN DASH}"] * 5)
+    assert cluster.client(timeout=0.5).put("new", b"x") is Status.UNAVAILABLE
+    printed = printed_status(cluster)
+    assert "down: nothing can be saved" in printed and not re.search("is serving|last 10 s", printed), printed
+
+
+def test_a_lost_node_and_a_lost_rack_add_up_and_every_problem_can_be_read(stack, folder, page):
+    command = [KVKEEP, "up", "--dir", folder, "--masters", "1", "--nodes", "12", "--racks", "4", "--disk-size", "8MiB"]
+    up = stack.enter_context(subprocess.Popen(command))
+    stack.callback(up.terminate)
+    wait_for((file := Path(folder, "cluster.json")).exists, "the cluster")
+    described, racks = json.loads(file.read_text()), {}
+    for node in (it for it in described["processes"] if it["role"] == "node"):
+        racks.setdefault(node["argv"][node["argv"].index("--rack") + 1], []).append(node["pid"])
+    first, second, third, fourth = racks
+    page.goto(f"http://{described['masters'][0]}/")
+
+    for pid in [racks[first][0], *racks[second]]:
+        os.kill(pid, signal.SIGKILL)
+    expect(page.locator("#headline")).to_have_text(re.compile(f"^Degraded: 4 of 12 disks .*rack lost: {second}"))
+    page.get_by_label("Filter disks").fill(second)
+    expect(page.locator("#namespaces td:nth-child(3)")).to_have_text([second] * 3)
+    printed = subprocess.check_output([KVKEEP, "status", "--masters", described["masters"][0]], text=True)
+    assert f"not serving: 4 of 12 disks, 1 in rack {first}, 3 in rack {second}" in printed, printed
+
+    for pid in [racks[first][1], *racks[third][:2], *racks[fourth][:2]]:
+        os.kill(pid, signal.SIGKILL)
+    expect(page.locator("#headline")).to_contain_text("9 of 12 disks")
+    expect(page.locator("#problems li")).to_have_count(5)
+    page.locator("#problems-more").click()
+    expect(page.locator("#problems li", has_text=re.compile("^Disk .* in rack .* hidden"))).to_have_count(6)

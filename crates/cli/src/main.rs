@@ -3,6 +3,7 @@
 mod allocator;
 mod backup;
 mod check;
+mod clients;
 mod credentials;
 mod disks;
 mod evictions;
@@ -60,6 +61,8 @@ enum Command {
     Remove(objects::KeyArgs),
     /// Show the masters and the disks. Fails if there is no primary
     Status(status::Args),
+    /// List the connected clients, with those whose loads are late first
+    Clients(clients::Args),
     /// List every stored extent as of one log position in each group, a JSON line each
     Dump(operator::OperatorArgs),
     /// Audit a running cluster's records, or a disk file that is not in use
@@ -150,6 +153,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Get(args) => objects::get(args),
         Command::Remove(args) => objects::remove(args),
         Command::Status(args) => status::run(args),
+        Command::Clients(args) => clients::run(args),
         Command::Dump(args) => status::dump(args),
         Command::Check(args) => check::run(args),
         Command::Drain(args) => disks::drain(args),

@@ -9,7 +9,7 @@ use crate::output::{self, size};
 /// A table of the racks, and notes on what their layout can't do. Empty if no disk has a label.
 pub fn render(status: &ClusterStatus) -> Vec<String> {
     let mut racks = BTreeMap::<Option<&str>, Vec<&NamespaceStatus>>::new();
-    for disk in status.namespaces.iter().filter(|disk| !disk.departed) {
+    for disk in status.namespaces.iter().filter(|disk| disk.is_expected()) {
         racks.entry(disk.rack.as_deref()).or_default().push(disk);
     }
     if racks.keys().all(Option::is_none) {
@@ -27,6 +27,17 @@ pub fn render(status: &ClusterStatus) -> Vec<String> {
         rooms.extend((of_nodes > 0).then_some((of_nodes, rack)));
     }
     [output::table(&rows)].into_iter().chain(note(&rooms).map(|note| output::table(&[vec![note]]))).collect()
+}
+
+/// How many disks do not serve, and where those stand.
+pub fn disks_out(status: &ClusterStatus) -> Option<String> {
+    let expected = || status.namespaces.iter().filter(|disk| disk.is_expected());
+    let out = Vec::from_iter(expected().filter(|disk| !disk.is_serving()));
+    let mut by_rack = BTreeMap::<_, u64>::new();
+    out.iter().filter_map(|disk| disk.rack.as_ref()).for_each(|rack| *by_rack.entry(rack).or_default() += 1);
+    let racks = String::from_iter(by_rack.iter().map(|(rack, disks)| format!(", {disks} in rack {rack}")));
+    let line = format!("not serving: {} of {} disks{racks}", out.len(), expected().count());
+    (!out.is_empty()).then(|| output::table(&[vec![line]]))
 }
 
 /// `rooms` has the capacity of each rack's nodes.

@@ -10,7 +10,7 @@ use std::{
 use anyhow::bail;
 use kvkeep_net::ConnectArgs;
 use kvkeep_protocol::{
-    admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, NamespaceStatus, StoredExtent},
+    admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceStatus, StoredExtent},
     key_spaces::{KeySpace, KeySpaceStatus},
     mount::Gauge,
     outcomes::{Outcomes, Period},
@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// In each table, without `--all`.
-const MOST_ROWS: usize = 20;
+pub const MOST_ROWS: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -112,7 +112,7 @@ fn put_in_order(mut status: ClusterStatus, most_rows: usize) -> ClusterStatus {
 }
 
 /// The first `headers` rows don't count toward `most_rows`.
-fn short_table(rows: &[Vec<String>], headers: usize, most_rows: usize) -> String {
+pub fn short_table(rows: &[Vec<String>], headers: usize, most_rows: usize) -> String {
     match rows.split_at(rows.len().min(most_rows.saturating_add(headers))) {
         (shown, []) => output::table(shown),
         (shown, rest) => format!("{}\nand {} more, which --all lists", output::table(shown), rest.len()),
@@ -121,8 +121,7 @@ fn short_table(rows: &[Vec<String>], headers: usize, most_rows: usize) -> String
 
 /// What a disk that does not serve holds is of no use, and neither is its free room.
 fn contents(status: &ClusterStatus) -> String {
-    let (serving, hidden): (Vec<_>, Vec<_>) =
-        status.namespaces.iter().partition(|disk| disk.state == NamespaceState::Open && !disk.silent);
+    let (serving, hidden): (Vec<_>, Vec<_>) = status.namespaces.iter().partition(|disk| disk.is_serving());
     let sum = |disks: &[&NamespaceStatus], of: fn(&NamespaceStatus) -> u64| disks.iter().copied().map(of).sum();
     let (used, capacity) = (sum(&serving, |disk| disk.used), sum(&serving, |disk| disk.capacity));
     let (full, ratio) = (percent(used, capacity), compression(status.uncompressed, status.used));
@@ -157,8 +156,13 @@ fn render(status: &ClusterStatus, groups: &[GroupView], most_rows: usize) -> Str
         parts.push(format!("cluster {cluster}, epoch {}, {} objects", status.epoch, status.objects));
         parts[0] += &contents(status);
     }
-    parts.extend(groups.iter().filter_map(|group| takeover(&group.status)));
-    parts.extend(clients(status));
+    if groups.iter().all(|group| group.state() != "serving") {
+        parts.push("down: nothing can be saved or loaded.".into());
+    } else {
+        parts.extend(groups.iter().filter_map(|group| takeover(&group.status)));
+        parts.extend(clients(status));
+    }
+    parts.extend(racks::disks_out(status).filter(|_| groups.iter().any(|it| it.status.primary.is_some())));
     if !status.problems.is_empty() {
         let lines = status.problems.iter().map(|problem| vec![format!("problem: {}", problem.message)]);
         parts.push(short_table(&lines.collect::<Vec<_>>(), 0, most_rows));
@@ -230,7 +234,7 @@ fn render(status: &ClusterStatus, groups: &[GroupView], most_rows: usize) -> Str
     }
     splits.dedup();
     let mut misses = vec![header(
-        "MISSES-OF NEVER-SAVED EVICTED DECLINED HIDDEN REMOVED NOT-LOADED UNANSWERED AGE-AT-EVICTION HIT-RATE AT-TWICE-THE-DISKS",
+        "MISSES-OF NEVER-SAVED EVICTED DECLINED HIDDEN REMOVED EXPIRED LOST NOT-LOADED UNANSWERED AGE-AT-EVICTION HIT-RATE AT-TWICE-THE-DISKS",
     )];
     misses.extend(explain_misses("all tenants".into(), Period { outcomes: status.outcomes, misses: status.misses }));
     misses.extend(explain_misses("all, last minute".into(), status.last_minute));
@@ -277,7 +281,7 @@ fn explain_misses(whose: String, period: Period) -> Option<Vec<String>> {
 }
 
 fn takeover(status: &ClusterStatus) -> Option<String> {
-    let (primary, takeover) = (status.primary.as_ref()?, status.takeover.as_ref()?);
+    let (primary, takeover) = (status.primary.as_ref()?, status.takeover.as_ref().filter(|_| !status.is_down)?);
     let ago = kvkeep_units::format_duration(Duration::from_secs(takeover.seconds_ago.into()));
     let next = match takeover.has_successor {
         true => "If it fails too, another master will take over.",
@@ -302,8 +306,15 @@ fn clients(status: &ClusterStatus) -> Option<String> {
         ));
     }
     let (saved, declined, failed) = (got.saved_blocks, got.declined_blocks, got.unsaved_blocks);
-    if (saved, declined, failed) != (0, 0, 0) {
-        lines.push(format!("saves, last 10 s: {saved} blocks saved, {declined} declined, {failed} failed"));
+    if (saved, declined, failed, got.existing_blocks) != (0, 0, 0, 0) {
+        let existing = got.existing_blocks;
+        lines.push(format!(
+            "saves, last 10 s: {saved} blocks saved, {declined} declined, {failed} failed, {existing} stored already"
+        ));
+    }
+    lines.extend(status.advice.iter().map(|advice| format!("advice: {advice}")));
+    if status.clients.iter().any(|client| client.recent.on_time_share().is_some_and(|share| share < 0.95)) {
+        lines.push("some clients' loads are late, and `kvkeep clients` lists those first".into());
     }
     lines.extend(status.saturated.iter().map(|kind| format!("full: {} of {} {}", kind.full, kind.of, kind.what)));
     (!lines.is_empty()).then(|| lines.join("\n"))
@@ -314,7 +325,7 @@ fn gauge(gauge: Gauge) -> String {
     format!("{}/s{}", size(gauge.moved), fullness.unwrap_or_default())
 }
 
-fn share(share: Option<f64>) -> String {
+pub fn share(share: Option<f64>) -> String {
     share.map_or("-".into(), |share| format!("{:.1}%", 100.0 * share))
 }
 
@@ -329,7 +340,7 @@ fn compression(uncompressed: u64, used: u64) -> String {
 fn state(disk: &NamespaceStatus) -> String {
     let notes = [
         (disk.silent && !disk.departed, ", silent"),
-        (disk.departed, ", departed"),
+        (disk.departed, if disk.overdue { ", overdue" } else { ", departed" }),
         (!disk.silent && !disk.writable, ", takes no puts"),
         (disk.draining, ", draining"),
         (disk.ahead, ", has seen lost history"),

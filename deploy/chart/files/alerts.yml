@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A group has no primary, so nothing can be saved in it. `kvkeep status` says whom the masters wait for."
+      - alert: KvkeepDown
+        expr: kvkeep_cluster_down == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The group that {{ $labels.instance }} leads can neither save nor load. `kvkeep status` says why."
       - alert: KvkeepDiskAheadOfMasters
         expr: kvkeep_cluster_problems{kind="history_lost"} > 0
         labels: {severity: critical}
@@ -40,12 +46,39 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Disk {{ $labels.id }} on {{ $labels.host }} is quarantined, silent or dormant."
+      - alert: KvkeepServerNotScraped
+        expr: up{job=~".*kvkeep.*-(master|node).*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer Prometheus, so its other alerts can't fire."
       - alert: KvkeepProblem
         expr: max by (kind) (kvkeep_cluster_problems{kind!~"master_(unreachable|recovering)|disk_(silent|dormant|quarantined)|history_lost"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The primary reports {{ $labels.kind }}. `kvkeep status` has the details."
+      - alert: KvkeepQuotaUneven
+        # A share is off by over a quarter of what is due, or a group has none.
+        expr: |
+          (
+            max by (tenant) (abs(
+              kvkeep_tenant_quota_bytes / kvkeep_tenant_whole_quota_bytes / kvkeep_tenant_room_bytes
+              * on (tenant) group_left sum by (tenant) (kvkeep_tenant_room_bytes) - 1
+            )) > 0.25
+            or count by (tenant) (kvkeep_tenant_quota_bytes) < on () group_left max(kvkeep_cluster_groups)
+          )
+          and on () sum(kvkeep_cluster_primary) == max(kvkeep_cluster_groups)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The quota of {{ $labels.tenant }} is not divided by the groups' sizes. Run `kvkeep groups balance`."
+      - alert: KvkeepEngineNotSharing
+        expr: max by (instance, state, reason) ({__name__=~"(vllm|sglang|lmcache)[:_]kvkeep_state", state!="sharing", reason!="decode_server"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cache of {{ $labels.instance }} is in the state {{ $labels.state }}, for the reason {{ $labels.reason }}. Its log has the details."
       - alert: KvkeepSplitFleet
         expr: max by (tenant, model) (kvkeep_model_key_spaces) > 1
         for: 30m

@@ -133,6 +133,33 @@ fn a_new_primary_knows_what_was_evicted_and_how_busy_the_standbys_are() {
 }
 
 #[test]
+fn summed_over_the_masters_each_lookup_and_eviction_counts_once_through_handovers() {
+    let mut site = Site::open(Spec { disk_size: 8 << 20, ..spec(3, 1) });
+    let (client, masters) =
+        (site.client("acme"), Vec::from_iter(site.cluster.masters.iter().map(|it| it.address.clone())));
+    let scrape = |series| Vec::from_iter(masters.iter().map(|master| sample(master, series)));
+    let (mut hits, mut last) = (0.0, vec![0.0; 3]);
+    for turn in 0..4 {
+        for key in (0..30).map(|number| format!("{turn} {number}")) {
+            save(&client, &key);
+            hits += f64::from(u8::from(holds(&client, &key)));
+        }
+        eventually("the hits and evictions to be counted", || {
+            let now = scrape(r#"kvkeep_cluster_lookups_total{result="hit"}"#);
+            assert!(now.iter().zip(&last).all(|(now, last)| now >= last), "{last:?} fell to {now:?}");
+            last = now;
+            let evicted: f64 = scrape(r#"kvkeep_cluster_copies_dropped_total{cause="evicted"}"#).iter().sum();
+            // A handover may catch an eviction in the log, and a hit that came late may be asked for again.
+            let all = site.cluster.status().unwrap().totals.evicted as f64;
+            (hits..hits + 20.0).contains(&last.iter().sum()) && (all - 20.0..=all).contains(&evicted)
+        });
+        site.run(&["handover"]).succeeds();
+        site.cluster.wait_ready().unwrap();
+    }
+    assert!(hits > 100.0 && site.cluster.status().unwrap().totals.evicted > 40);
+}
+
+#[test]
 fn a_large_clusters_status_is_short_and_begins_with_its_trouble() {
     let mut site = Site::open(spec(1, 23));
     (0..25).for_each(|tenant| save(&site.client(&format!("t{tenant}")), "key"));

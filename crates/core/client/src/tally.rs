@@ -86,10 +86,11 @@ impl Tally {
             match answer.status {
                 Status::Declined => outcomes.declined_blocks += 1,
                 Status::Unavailable => outcomes.unsaved_blocks += 1,
-                _ => outcomes.saved_blocks += 1,
+                Status::Saved => outcomes.saved_blocks += 1,
+                _ => outcomes.existing_blocks += 1,
             }
         }
-        if outcomes.saved_blocks > 0 {
+        if outcomes.saved_blocks + outcomes.existing_blocks > 0 {
             self.failing_until = now;
         } else if answers.first().is_some_and(|first| first.cause != Some(Cause::Cancelled)) {
             self.failing_until = now + FAILING_FOR;

@@ -50,6 +50,7 @@ pub(crate) struct Caller {
 pub(crate) struct Outbox {
     pub effects: Vec<Effect>,
     pub totals: Totals,
+    pub dropped_as_primary: (u64, u64, u64),
     pub rng: SmallRng,
     /// Operators who are owed an image of the catalog, as it is now or later.
     pub dumps_due: VecDeque<Caller>,
@@ -67,6 +68,7 @@ impl Outbox {
     pub fn new(seed: [u8; 32]) -> Self {
         let rng = SmallRng::from_seed(seed);
         Self {
+            dropped_as_primary: (0, 0, 0),
             effects: Vec::new(),
             totals: Totals::default(),
             rng,
@@ -95,19 +97,14 @@ impl Outbox {
         self.send(connection, FromMaster::Node(namespace, order));
     }
 
-    pub fn count_drop(&mut self, cause: Cause) {
-        match cause {
-            Cause::Lost(_) => self.totals.lost += 1,
-            Cause::Corrupt => self.totals.corrupt += 1,
-            // The catalog counts evictions.
-            Cause::Evicted
-            | Cause::Removed
-            | Cause::Forgotten
-            | Cause::Damaged
-            | Cause::Surplus
-            | Cause::MovedTo(_)
-            | Cause::SurplusV1
-            | Cause::SurplusV3 => {}
+    /// Evictions are counted in blocks.
+    pub fn count_drop(&mut self, cause: Cause, blocks: u64, is_primary: bool) {
+        let (lost, corrupt) = (u64::from(matches!(cause, Cause::Lost(_))), u64::from(cause == Cause::Corrupt));
+        self.totals.lost += lost;
+        self.totals.corrupt += corrupt;
+        if is_primary {
+            let (sums, evicted) = (self.dropped_as_primary, if cause == Cause::Evicted { blocks } else { 0 });
+            self.dropped_as_primary = (sums.0 + evicted, sums.1 + lost, sums.2 + corrupt);
         }
     }
 

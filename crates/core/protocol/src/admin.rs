@@ -8,7 +8,6 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::problem::Problem;
 use crate::{
     Address, ClusterId, Epoch, ExtentGeneration, MountGeneration, NamespaceId, ObjectId, TenantId,
     key_spaces::{KeySpaceStatus, KeySpaceTag},
@@ -16,6 +15,10 @@ use crate::{
     outcomes::{Misses, Outcomes, Period},
     release::UpgradeStatus,
     wire::Wire,
+};
+pub use crate::{
+    clients::{ClientStatus, LISTED_CLIENTS, Process},
+    problem::Problem,
 };
 
 /// How far back [`ClusterStatus::recent`] goes.
@@ -113,6 +116,8 @@ pub enum AdminRequest {
         ticket: ExtentGeneration,
         groups: Vec<ClusterId>,
     },
+    /// Answered by `Clients`.
+    Clients,
     #[cfg(feature = "next-release")]
     Note(u64),
     /// What a request from a later release is read as. It is refused in these words.
@@ -144,6 +149,7 @@ pub enum AdminReply {
     /// Only 0.5.0 sends these two.
     PurgeInstead(Vec<TenantId>),
     WouldEmpty(String),
+    Clients(Vec<ClientStatus>),
 }
 
 /// One master's view. Only the primary's is current.
@@ -213,6 +219,26 @@ pub struct ClusterStatus {
     #[wire(added)]
     #[serde(default)]
     pub extra_room: u64,
+    /// It has a primary, and yet can neither save nor load.
+    #[wire(added)]
+    #[serde(default)]
+    pub is_down: bool,
+    /// What would most raise the hit rate, by the misses of the last minute.
+    #[wire(added)]
+    #[serde(default)]
+    pub advice: Option<String>,
+    /// The copies that were evicted, lost and corrupt while this master was the primary. `totals` has other primaries' too.
+    #[wire(added)]
+    #[serde(default)]
+    pub dropped_as_primary: (u64, u64, u64),
+    /// How many clients are connected.
+    #[wire(added)]
+    #[serde(default)]
+    pub client_count: u64,
+    /// The first few of them, [in order](ClientStatus::rank).
+    #[wire(added)]
+    #[serde(default)]
+    pub clients: Vec<ClientStatus>,
     #[cfg(feature = "next-release")]
     #[wire(added)]
     pub note: Option<u64>,
@@ -304,7 +330,7 @@ pub struct NamespaceStatus {
     pub writing: u64,
     /// It has missed heartbeats or its disk has stalled, so it is in no lookup or placement.
     pub silent: bool,
-    /// It is dormant and not expected back, so it is no problem. Its records are kept like any dormant disk's.
+    /// It is dormant and not expected back, so nothing waits for it. Its records are kept like any dormant disk's.
     pub departed: bool,
     pub writable: bool,
     pub draining: bool,
@@ -325,9 +351,22 @@ pub struct NamespaceStatus {
     #[wire(added)]
     #[serde(default)]
     pub unusable_beside: Vec<String>,
+    /// It is a node's disk that has `departed` only by being away for long. Nothing has taken its place, so it stays a problem.
+    #[wire(added)]
+    #[serde(default)]
+    pub overdue: bool,
 }
 
 impl NamespaceStatus {
+    pub fn is_serving(&self) -> bool {
+        self.state == NamespaceState::Open && !self.silent
+    }
+
+    /// Whether an operator counts it among the cluster's disks.
+    pub fn is_expected(&self) -> bool {
+        !self.departed || self.overdue
+    }
+
     /// A put that was granted before a drain began may still be saved on the disk.
     pub fn is_empty(&self) -> bool {
         self.objects + self.writing == 0
@@ -359,6 +398,7 @@ impl NamespaceStatus {
             peak_load: Load::default(),
             seated: false,
             unusable_beside: Vec::new(),
+            overdue: false,
         }
     }
 }

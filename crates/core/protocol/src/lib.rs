@@ -6,6 +6,7 @@ extern crate self as kvkeep_protocol;
 pub mod admin;
 pub mod binding;
 mod checksum;
+mod clients;
 pub mod control;
 pub mod data;
 mod extent;

@@ -28,13 +28,17 @@ pub struct Outcomes {
     pub peer_bytes: u64,
     /// Loaded from a node, or from a lent disk.
     pub node_bytes: u64,
-    /// Saved, or found to be saved or being saved already.
+    /// A client of 0.5.0 counts its existing blocks here too.
     pub saved_blocks: u64,
     pub declined_blocks: u64,
     /// Not acknowledged.
     pub unsaved_blocks: u64,
     /// The missed blocks of which no master said in time whether they are stored.
     pub unanswered_blocks: u64,
+    /// Offered, and found to be saved or being saved already.
+    #[wire(added)]
+    #[serde(default)]
+    pub existing_blocks: u64,
 }
 
 impl Outcomes {
@@ -45,6 +49,11 @@ impl Outcomes {
     /// The blocks loaded, over all that were asked for.
     pub fn hit_rate(&self) -> Option<f64> {
         share(self.loaded_blocks, self.asked_blocks())
+    }
+
+    /// Found, and loaded late or never.
+    pub fn late_bytes(&self) -> u64 {
+        self.found_bytes.saturating_sub(self.on_time_bytes)
     }
 
     /// The bytes that came on time, over all that were found.
@@ -73,6 +82,7 @@ impl AddAssign for Outcomes {
             (&mut self.declined_blocks, more.declined_blocks),
             (&mut self.unsaved_blocks, more.unsaved_blocks),
             (&mut self.unanswered_blocks, more.unanswered_blocks),
+            (&mut self.existing_blocks, more.existing_blocks),
         ];
         sums.into_iter().for_each(add);
     }
@@ -82,7 +92,7 @@ fn add((total, more): (&mut u64, u64)) {
     *total = total.saturating_add(more);
 }
 
-/// Why blocks missed, as the masters estimate it from a sample of the keys. All but the last are numbers of blocks.
+/// Why blocks missed, as the masters estimate it from a sample of the keys. All but `unread_ms` are numbers of blocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire, Serialize, Deserialize)]
 pub struct Misses {
     /// Or gone for so long that it is forgotten.
@@ -92,7 +102,7 @@ pub struct Misses {
     pub declined: u64,
     /// Stored on a silent or dormant disk, or behind a block that is.
     pub hidden: u64,
-    /// Removed, purged, past its time to live, or lost by its disk.
+    /// Or purged.
     pub removed: u64,
     /// Those of the evicted that twice the disks would have kept.
     pub avoidable: u64,
@@ -100,16 +110,26 @@ pub struct Misses {
     pub evictions: u64,
     /// How long they had gone unread, in all.
     pub unread_ms: u64,
+    /// Past its time to live, even if it was evicted before that.
+    #[wire(added)]
+    #[serde(default)]
+    pub expired: u64,
+    /// Its last copy was damaged, or on a disk that was forgotten.
+    #[wire(added)]
+    #[serde(default)]
+    pub lost: u64,
 }
 
 impl Misses {
-    pub fn by_cause(&self) -> [(&'static str, u64); 5] {
+    pub fn by_cause(&self) -> [(&'static str, u64); 7] {
         [
             ("never_saved", self.never_saved),
             ("evicted", self.evicted),
             ("declined", self.declined),
             ("hidden", self.hidden),
             ("removed", self.removed),
+            ("expired", self.expired),
+            ("lost", self.lost),
         ]
     }
 
@@ -135,6 +155,8 @@ impl AddAssign for Misses {
             (&mut self.avoidable, more.avoidable),
             (&mut self.evictions, more.evictions),
             (&mut self.unread_ms, more.unread_ms),
+            (&mut self.expired, more.expired),
+            (&mut self.lost, more.lost),
         ];
         sums.into_iter().for_each(add);
     }

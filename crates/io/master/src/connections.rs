@@ -94,6 +94,9 @@ impl Connections {
         if let Some(release) = accepted.release() {
             self.events.urgent(Event::Release(id, accepted.peer().clone(), release));
         }
+        if let Some(process) = accepted.process() {
+            self.events.urgent(Event::Process(id, process));
+        }
         let Link { peer, mut reader, sender } = accepted.into_link()?;
         let window = Arc::new(Semaphore::new(MAX_MESSAGE_WORK as usize));
         let large_replies = LargeReplies::new();

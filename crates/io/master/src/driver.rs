@@ -96,6 +96,7 @@ impl Driver {
 
     fn handle(&mut self, now: Time, event: Event) {
         match event {
+            Event::Process(connection, process) => self.master.learn_process(connection, process),
             Event::TenantName(name) => self.master.learn_tenant_name(name),
             Event::Release(connection, peer, release) => self.master.learn_release(connection, peer, release),
             Event::Connected(connection, principal) => self.master.connected(connection, principal),

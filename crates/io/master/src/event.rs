@@ -24,6 +24,7 @@ pub enum Event {
     Connected(ConnectionId, Principal),
     Release(ConnectionId, Principal, Release),
     TenantName(String),
+    Process(ConnectionId, kvkeep_protocol::admin::Process),
     Message(Received),
     Closed(ConnectionId),
     Peer(ConnectionId, Address, Box<ToPeer>, #[expect(dead_code, reason = "held to be dropped")] OwnedSemaphorePermit),

@@ -11,6 +11,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use kvkeep_protocol::{
     ClusterId, ClusterName, Principal, Release, TenantId,
+    admin::Process,
     frame::{self, FrameError, OLDEST_WIRE_VERSION, PREFIX_BYTES, WIRE_VERSION},
     wire::{self, Shape, Wire},
 };
@@ -69,6 +70,9 @@ struct Hello {
     release: Option<Release>,
     #[wire(added)]
     lends: bool,
+    /// A tenant tells the masters.
+    #[wire(added)]
+    runs_in: Option<Process>,
     #[cfg(feature = "next-release")]
     #[wire(added)]
     process: u32,
@@ -98,12 +102,18 @@ pub(crate) struct Established<S> {
     pub plaintext_bodies: bool,
     pub trust: Option<Trust>,
     pub release: Option<Release>,
+    pub runs_in: Option<Process>,
 }
 
 impl Accepted {
     /// What the dialler says that it runs.
     pub fn release(&self) -> Option<Release> {
         self.established.release.clone().filter(Release::is_valid)
+    }
+
+    /// Where a tenant's client says that it runs.
+    pub fn process(&self) -> Option<Process> {
+        self.established.runs_in.clone().filter(|it| it.is_valid() && matches!(self.peer(), Principal::Tenant(_)))
     }
 }
 
@@ -121,6 +131,10 @@ pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Targe
         name: own.cluster_name(),
         release,
         lends: own.lends,
+        runs_in: (service == Service::Master && matches!(own.role, Role::Tenant(_))).then(|| Process {
+            host: rustix::system::uname().nodename().to_string_lossy().into_owned(),
+            pid: std::process::id(),
+        }),
         #[cfg(feature = "next-release")]
         process: std::process::id(),
     };
@@ -141,7 +155,7 @@ pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Targe
         _ => return Err(Rejection::WrongPeer(format!("{} may not serve this connection", welcome.role)).into()),
     }
     let Welcome { role, plaintext_bodies, release } = welcome;
-    Ok(Established { trust, transport, service, peer, role, plaintext_bodies, release })
+    Ok(Established { trust, transport, service, peer, role, plaintext_bodies, release, runs_in: None })
 }
 
 /// Each packet costs both ends a wake-up. So TLS's first message leaves with the preamble, and `hello` with its last.
@@ -216,8 +230,8 @@ async fn answer<S: Socket>(
         .map(|_| Welcome { role: own.role.clone(), plaintext_bodies, release })
         .map_err(Rejection::clone);
     send(&mut transport, &welcome).await?;
-    let Hello { service, role, release, .. } = hello;
-    Ok(Established { trust: verdict?, transport, service, peer, role, plaintext_bodies, release })
+    let Hello { service, role, release, runs_in, .. } = hello;
+    Ok(Established { trust: verdict?, transport, service, peer, role, plaintext_bodies, release, runs_in })
 }
 
 fn admit(own: &Endpoint, service: Service, hello: &Hello) -> Result<(), Rejection> {

@@ -1,26 +1,26 @@
-// The table of disks, which sorts by any column and filters by any text of a disk's first four.
+// The table of disks, which sorts by any column and filters by any text of a disk's first five.
 
-import { badges, byId, cell, drawPath, element, keyed, show } from "./dom.js";
+import { badges, byId, cell, cut, drawPath, element, keyed, show } from "./dom.js";
 import { adjective, bytes, count, groupBy, percent, share } from "./format.js";
 import { compare, sortable } from "./sorting.js";
 
-export const MAX_ROWS = 1000;
 const GAUGES = ["send", "receive", "read", "write"];
 
 let redraw = () => {};
 const chosen = sortable("namespaces", sortKey, () => redraw());
 
-export const expected = (disks) => disks.filter((disk) => !disk.departed).length;
+export const expected = (disks) => disks.filter((disk) => !disk.departed || disk.overdue);
 
 // As in `status` and the metrics. A disk that some clients can't reach may serve all the others.
 export const isServing = ({ state, silent }) => state === "open" && !silent;
+
+export const stateOf = ({ state, silent }) => (silent && state !== "dormant" ? "silent" : state);
 
 // Only the primary knows how a disk is. A disk that is open and in trouble gets no green badge.
 function diskBadges(disk, bySubject) {
   const troubles = (bySubject.get(disk.id) ?? []).map(({ kind }) => adjective(kind));
   // A lost rack has one problem in place of its disks' own.
-  const state = disk.silent && disk.state === "open" ? "silent" : disk.state;
-  return [...(troubles.length ? new Set(troubles) : [state]), ...["draining", "departed"].filter((note) => disk[note])];
+  return [...(troubles.length ? new Set(troubles) : [stateOf(disk)]), ...["draining", disk.overdue ? "overdue" : "departed"].filter((note) => disk[note])];
 }
 
 // A link or drive that has never had a queue has no known rate.
@@ -34,7 +34,7 @@ function gaugeCell(gauge) {
 function sortKey(disk, column) {
   if (GAUGES.includes(column)) return [fullness(disk.load[column]), disk.load[column].moved];
   if (column === "used") return [disk.used / disk.capacity];
-  return [column === "state" ? disk.badges.join() : disk[column]];
+  return [column === "state" ? disk.badges.join() : (disk[column] ?? "")];
 }
 
 function row(disk) {
@@ -42,6 +42,7 @@ function row(disk) {
   const cells = [
     cell("", ...badges(disk.badges)),
     cell("label", disk.host),
+    cell("label", disk.rack ?? "–"),
     cell("label", disk.address),
     cell("id", disk.id),
     ...GAUGES.map((name) => gaugeCell(disk.load[name])),
@@ -58,17 +59,17 @@ export function drawDisks(status, live) {
   const bySubject = groupBy(status.problems, "subject");
   const disks = status.namespaces.map((disk) => ({ ...disk, badges: live ? diskBadges(disk, bySubject) : ["unknown"] }));
   const wanted = byId("filter").value.trim().toLowerCase();
-  const matching = disks.filter((disk) => [...disk.badges, disk.host, disk.address, disk.id].join(" ").toLowerCase().includes(wanted));
-  const troubleFirst = (disk) => [!bySubject.has(disk.id), disk.departed, !disk.silent, disk.address];
+  const matching = disks.filter((disk) => [...disk.badges, disk.host, disk.rack, disk.address, disk.id].join(" ").toLowerCase().includes(wanted));
+  const troubleFirst = (disk) => [!bySubject.has(disk.id), disk.departed && !disk.overdue, !disk.silent, disk.address];
   matching.sort((a, b) => chosen(a, b) || compare(troubleFirst(a), troubleFirst(b)));
-  show("namespaces", ...matching.slice(0, MAX_ROWS).map(row));
+  const shown = cut("namespaces", matching);
+  show("namespaces", ...shown.map(row));
 
   const serving = disks.filter(isServing);
   const unreached = serving.filter(({ id }) => bySubject.get(id)?.some(({ kind }) => kind === "disk_unreachable"));
   const caveat = unreached.length ? `, but some clients can't reach ${count(unreached.length)}` : "";
-  const counts = live ? `${count(serving.length)} of ${count(expected(disks))} serving${caveat}` : "";
-  const shown = Math.min(matching.length, MAX_ROWS);
-  show("namespace-counts", counts, shown < disks.length ? ` (${count(shown)} shown)` : "");
+  const counts = live ? `${count(serving.length)} of ${count(expected(disks).length)} serving${caveat}` : "";
+  show("namespace-counts", counts, shown.length < disks.length ? ` (${count(shown.length)} shown)` : "");
 }
 
 byId("filter").addEventListener("input", () => redraw());

@@ -31,6 +31,18 @@ export function show(id, ...children) {
   patchChildren(byId(id), element("div", "", ...children));
 }
 
+const MAX_ROWS = 1000;
+const opened = new Set();
+
+// The first of a long list, until the button that this puts in `#ID-more` has been pressed.
+export function cut(id, items, most = MAX_ROWS) {
+  const button = byId(`${id}-more`);
+  button.hidden = items.length <= most;
+  button.onclick = () => opened.delete(id) || opened.add(id);
+  show(button.id, opened.has(id) ? "Show fewer" : `Show ${(items.length - most).toLocaleString("en")} more`);
+  return opened.has(id) ? items : items.slice(0, most);
+}
+
 function patchChildren(shown, wanted) {
   const identify = (node, index) => `${node.nodeName} ${node.dataset?.key ?? index}`;
   const earlier = new Map([...shown.childNodes].map((node, index) => [identify(node, index), node]));

@@ -1,7 +1,8 @@
 // Asks every master for its view and draws the primary's, so the page outlives the master that served it.
 
-import { MAX_ROWS, drawDisks, expected, isServing } from "./disks.js";
-import { badges, byId, cell, element, keyed, show } from "./dom.js";
+import { drawClients } from "./clients.js";
+import { drawDisks, expected, isServing, stateOf } from "./disks.js";
+import { badges, byId, cell, cut, element, keyed, show } from "./dom.js";
 import { adjective, age, bytes, count, groupBy, share, sum } from "./format.js";
 import { drawGroups, isSeveral } from "./groups.js";
 import { compression, drawTenants, label } from "./tenants.js";
@@ -47,10 +48,9 @@ function bestView() {
 
 // What a disk that does not serve holds is of no use, and neither is its free room.
 function drawContents(status) {
-  const serves = (disk) => disk.state === "open" && !disk.silent;
   const total = (field, isCounted) => sum(status.namespaces.filter(isCounted), (disk) => disk[field]);
-  const [copies, used, capacity] = ["objects", "used", "capacity"].map((field) => total(field, serves));
-  const [hiddenCopies, hidden] = ["objects", "used"].map((field) => total(field, (disk) => !serves(disk)));
+  const [copies, used, capacity] = ["objects", "used", "capacity"].map((field) => total(field, isServing));
+  const [hiddenCopies, hidden] = ["objects", "used"].map((field) => total(field, (disk) => !isServing(disk)));
   show("objects", count(copies));
   show("objects-detail", hiddenCopies ? `${count(hiddenCopies)} more are hidden` : `of ${count(status.objects)} objects`);
   show("saturated", status.saturated.map(({ what, full, of }) => `${count(full)} of ${count(of)} ${what}`).join(", ") || "Nothing");
@@ -67,7 +67,7 @@ function drawKeySpaces(status) {
     return keyed(JSON.stringify([tenant, model, id]), element("tr", "", ...cells));
   };
   const keySpaces = status.tenants.flatMap((tenant) => tenant.key_spaces.map((it) => ({ ...it, tenant: label(tenant) })));
-  show("key-spaces", ...keySpaces.toSorted((a, b) => b.of_model - a.of_model).slice(0, MAX_ROWS).map(keySpaceRow));
+  show("key-spaces", ...cut("key-spaces", keySpaces.toSorted((a, b) => b.of_model - a.of_model)).map(keySpaceRow));
 }
 
 // A master that is not the primary may be wrong about the others, so then each has only its own word, or none.
@@ -92,23 +92,41 @@ function bottleneck(saturated) {
   return kinds.length ? `${kinds.join(" and ")} are full` : "no master, link or drive is full";
 }
 
+// Counted from the disks, since a lost rack has one problem for all of its own.
+function disksOut(disks) {
+  const out = disks.filter((disk) => !isServing(disk));
+  const states = [...new Set(out.map(stateOf))];
+  const [nodesOut, nodes] = [out, disks].map((some) => groupBy(some, "address").size);
+  const where = nodes < disks.length ? `, on ${count(nodesOut)} of ${count(nodes)} nodes` : "";
+  const what = `${out.length === 1 ? "is" : "are"} ${states.length === 1 ? states[0] : "not serving"}`;
+  return out.length ? [`${count(out.length)} of ${count(disks.length)} disks ${what}${where}`] : [];
+}
+
+const isDown = (status) => status.is_down || !status.namespaces.some(isServing);
+
 // It holds no figure that changes while the cluster's state does not, since each change is read aloud.
 function health(status) {
   const { primary, problems, namespaces, saturated, groups } = status;
   const leaders = isSeveral(status) ? `${groups.filter(({ state }) => state === "serving").length} groups serve` : `Primary ${primary}`;
-  if (!problems.length) return ["healthy", `Healthy. ${leaders}`];
-  const reasons = [...groupBy(problems, "kind")].map(([kind, { length, 0: first }]) => {
+  if (!problems.length && !isDown(status)) return ["healthy", `Healthy. ${leaders}`];
+  const others = problems.filter(({ kind }) => !/^disk_(silent|dormant|quarantined)$/.test(kind));
+  const reasons = [...groupBy(others, "kind")].map(([kind, ofKind]) => {
+    const { length, 0: first } = ofKind;
     const state = `${length === 1 ? "is" : "are"} ${adjective(kind)}`;
-    if (kind.startsWith("disk_")) return `${count(length)} of ${count(expected(namespaces))} disks ${state}`;
+    if (kind.startsWith("disk_")) return `${count(length)} of ${count(expected(namespaces).length)} disks ${state}`;
     if (/^master_(unreachable|recovering|saturated)$/.test(kind)) return `${length === 1 ? `master ${first.subject}` : `${length} masters`} ${state}`;
     if (kind === "group_down") return `${length === 1 ? `group ${first.subject}` : `${length} groups`} ${length === 1 ? "is" : "are"} down`;
+    if (kind === "rack_lost") {
+      const racks = [...groupBy(ofKind, "subject").keys()];
+      return racks.length > MAX_PROBLEMS ? `${racks.length} racks lost` : `${racks.length === 1 ? "rack" : "racks"} lost: ${racks.join(", ")}`;
+    }
     if (kind === "no_failover") return "no master to spare";
     if (kind === "late_loads") return `loads are late, and ${bottleneck(saturated)}`;
     return kind.replaceAll("_", " ");
   });
   const leader = problems.some(({ kind }) => /^master_|^no_failover$/.test(kind)) ? `. ${leaders}` : "";
-  const serves = namespaces.some(isServing);
-  return [serves ? "degraded" : "down", `${serves ? "Degraded" : "Down"}: ${reasons.join("; ")}${leader}`];
+  const text = `${[...disksOut(expected(namespaces)), ...reasons].join("; ") || "the primary can't serve yet"}${leader}`;
+  return isDown(status) ? ["down", `Down: ${text}`] : ["degraded", `Degraded: ${text}`];
 }
 
 function headline(view) {
@@ -117,7 +135,7 @@ function headline(view) {
   const { primary, waiting_for: awaited } = view.status;
   if (leads(view)) return health(view.status);
   if (primary) return ["unknown", `No answer from the primary, ${primary}`];
-  return ["down", `No primary${awaited.length ? `: waiting for ${awaited.join(", ")}` : ""}`];
+  return ["down", `Down: No primary${awaited.length ? `. Waiting for ${awaited.join(", ")}` : ""}`];
 }
 
 function describeTakeover({ primary, takeover }) {
@@ -132,9 +150,8 @@ function drawHeader(view, live) {
     document.title = `kvkeep: ${text}`;
   }
   const problems = view?.status.problems.map(({ message }) => message) ?? [];
-  const more = problems.length > MAX_PROBLEMS ? [`And ${count(problems.length - MAX_PROBLEMS)} more.`] : [];
-  show("problems", ...[...problems.slice(0, MAX_PROBLEMS), ...more].map((message) => element("li", "", message)));
-  const tookOver = Boolean(live && view.status.takeover);
+  show("problems", ...cut("problems", problems, MAX_PROBLEMS).map((message) => element("li", "", message)));
+  const tookOver = Boolean(live && view.status.takeover && !isDown(view.status));
   byId("takeover").hidden = !tookOver;
   show("takeover", tookOver ? describeTakeover(view.status) : "");
   byId("stale").hidden = live;
@@ -151,12 +168,14 @@ function draw() {
   shown = lastLive ?? view ?? shown;
   drawHeader(view, live);
   document.querySelector("main").classList.toggle("stale", !live);
-  drawTraffic(live ? view : null);
+  drawTraffic(live && !isDown(view.status) ? view : null);
   if (!shown) return;
   drawContents(shown.status);
   drawGroups((view ?? shown).status);
   drawTenants(shown.status);
   drawKeySpaces(shown.status);
+  drawClients(shown.status);
+  show("advice", shown.status.advice ?? "");
   drawMasters((view ?? shown).status, live);
   drawDisks(shown.status, live);
 }

@@ -1,7 +1,6 @@
 // The table of tenants, which sorts by any column.
 
-import { MAX_ROWS } from "./disks.js";
-import { cell, element, keyed, show } from "./dom.js";
+import { cell, cut, element, keyed, show } from "./dom.js";
 import { bytes, share, sum } from "./format.js";
 import { drawMisses } from "./misses.js";
 import { sortable } from "./sorting.js";
@@ -37,7 +36,7 @@ export function drawTenants(status) {
   redraw = () => drawTenants(status);
   const capacity = sum(status.namespaces, (disk) => (disk.departed ? 0 : disk.capacity));
   const rows = status.tenants.map((tenant) => ({ tenant, columns: columnsOf(tenant, capacity) }));
-  const shown = rows.sort((a, b) => chosen(a, b) || b.tenant.used - a.tenant.used).slice(0, MAX_ROWS);
+  const shown = cut("tenants", rows.sort((a, b) => chosen(a, b) || b.tenant.used - a.tenant.used));
   shown.sort((a, b) => chosen(a, b) || label(a.tenant).localeCompare(label(b.tenant)));
   show("tenants", ...shown.map(row));
   drawMisses([

@@ -75,14 +75,14 @@ function drawFigures(got, seconds) {
 
 function drawDetails(got) {
   const loaded = got.local_bytes + got.peer_bytes + got.node_bytes;
-  const offered = got.saved_blocks + got.declined_blocks + got.unsaved_blocks;
+  const offered = got.saved_blocks + got.declined_blocks + got.unsaved_blocks + (got.existing_blocks ?? 0);
   const shares = (whole, parts) => (whole ? parts.map(([part, what]) => `${share(part, whole)} ${what}`).join(", ") : "");
   show("on-time-detail", shares(loaded, [[got.local_bytes, "local"], [got.peer_bytes, "from peers"], [got.node_bytes, "from nodes"]]));
   show("hit-rate-detail", shares(askedBlocks(got), [[got.failed_blocks, "found and not loaded"]]));
-  show("puts-detail", shares(offered, [[got.declined_blocks, "declined"], [got.unsaved_blocks, "failed"]]));
+  show("puts-detail", shares(offered, [[got.declined_blocks, "declined"], [got.unsaved_blocks, "failed"], [got.existing_blocks ?? 0, "stored already"]]));
 }
 
-// `view` is the primary's latest answer, or null while there is none.
+// `view` is the primary's latest answer, or null while there is none or the cache is down.
 export function drawTraffic(view) {
   record(view);
   const ratio = (above, below) => (recent) => sum(recent, (step) => step[above]) / sum(recent, (step) => step[below]);
@@ -94,6 +94,6 @@ export function drawTraffic(view) {
   // Earlier reports went to the last primary.
   const reign = 1 + (view?.status.takeover?.seconds_ago ?? Infinity);
   drawFigures(view?.status.recent, Math.min(reign, Math.max(1, view?.status.recent_ms / 1000)));
-  if (view) drawDetails(view.status.recent);
+  drawDetails(view?.status.recent ?? {});
   drawLatency();
 }

@@ -63,9 +63,8 @@ pub(crate) fn render(status: &ClusterStatus, leads: bool) -> String {
         "Blocks that were stored without the pin that they asked for.",
         totals.pins_refused,
     );
-    // Every master knows the evictions, from the log.
-    let evicted = leads.then_some(("evicted", totals.evicted));
-    let dropped = evicted.into_iter().chain([("lost", totals.lost), ("corrupt", totals.corrupt)]);
+    let (evicted, lost, corrupt) = status.dropped_as_primary;
+    let dropped = [("evicted", evicted), ("lost", lost), ("corrupt", corrupt)];
     out.by("kvkeep_cluster_copies_dropped_total", "Copies dropped, by cause.", "cause", dropped);
     out.one("kvkeep_cluster_copies_made_total", "Copies repaired, moved or added.", totals.copied);
     lookup_latency(&mut out, totals);
@@ -93,7 +92,12 @@ fn client_outcomes(out: &mut Exposition, status: &ClusterStatus) {
     out.one("kvkeep_cluster_on_time_bytes_total", "Those of them that came on time.", got.on_time_bytes);
     let sources = [("local", got.local_bytes), ("peer", got.peer_bytes), ("node", got.node_bytes)];
     out.by("kvkeep_cluster_loaded_bytes_total", "Bytes that clients loaded, by source.", "source", sources);
-    let saves = [("saved", got.saved_blocks), ("declined", got.declined_blocks), ("failed", got.unsaved_blocks)];
+    let saves = [
+        ("saved", got.saved_blocks),
+        ("existing", got.existing_blocks),
+        ("declined", got.declined_blocks),
+        ("failed", got.unsaved_blocks),
+    ];
     out.by("kvkeep_cluster_save_blocks_total", "Blocks that clients offered, by what they got.", "result", saves);
 
     let mut by_tenant = Vec::new();
@@ -201,6 +205,8 @@ fn describe_cluster(out: &mut Exposition, status: &ClusterStatus) {
     out.one("kvkeep_cluster_extra_room_bytes", "The bytes that they may keep while puts evict.", status.extra_room);
     out.one("kvkeep_cluster_uncompressed_bytes", "The same copies' sizes before compression.", status.uncompressed);
     out.one("kvkeep_cluster_healthy", "1 if the cluster has no problem.", status.problems.is_empty().into());
+    out.one("kvkeep_cluster_down", "1 if this primary's group can neither save nor load.", status.is_down.into());
+    out.one("kvkeep_cluster_clients", "Clients that are connected.", status.client_count);
     let mut problems = BTreeMap::new();
     for problem in &status.problems {
         *problems.entry(labels(&[("kind", &problem.kind)])).or_default() += 1;
@@ -225,27 +231,29 @@ fn describe_cluster(out: &mut Exposition, status: &ClusterStatus) {
     let mut each = |name, help, value: fn(&NamespaceStatus) -> u64| {
         // Not `namespace`, which Kubernetes' service discovery takes.
         let named = |disk: &NamespaceStatus| labels(&[("id", &disk.id.to_string()), ("host", &disk.host)]);
-        let disks = status.namespaces.iter().filter(|disk| !disk.departed);
+        let disks = status.namespaces.iter().filter(|disk| disk.is_expected());
         out.family(name, help, disks.map(|disk| (named(disk), value(disk))));
     };
     each("kvkeep_namespace_capacity_bytes", "Bytes that can hold bodies.", |disk| disk.capacity);
     each("kvkeep_namespace_used_bytes", "Bytes in use.", |disk| disk.used);
-    each("kvkeep_namespace_serving", "1 if open and heard from.", |disk| {
-        (disk.state == NamespaceState::Open && !disk.silent).into()
-    });
+    each("kvkeep_namespace_serving", "1 if open and heard from.", |disk| disk.is_serving().into());
     each("kvkeep_namespace_writable", "1 if its disk takes writes.", |disk| disk.writable.into());
     each("kvkeep_namespace_ahead", "1 if it has seen history that the masters lack.", |disk| disk.ahead.into());
 
-    let mut each = |name, help, value: fn(&TenantStatus) -> Option<u64>| {
+    let mut each = |name, help, value: &dyn Fn(&TenantStatus) -> Option<u64>| {
         let sample = |tenant: &TenantStatus| Some((labels(&[("tenant", &tenant.label())]), value(tenant)?));
         out.family(name, help, status.tenants.iter().filter_map(sample));
     };
-    each("kvkeep_tenant_used_bytes", "Bytes of disk that a tenant holds.", |tenant| Some(tenant.used));
-    each("kvkeep_tenant_uncompressed_bytes", "Their size before compression.", |tenant| Some(tenant.uncompressed));
-    each("kvkeep_tenant_pinned_bytes", "Those of its bytes that are pinned.", |tenant| Some(tenant.pinned));
-    each("kvkeep_tenant_kept_bytes", "Those of its pinned bytes that are kept.", |tenant| Some(tenant.kept));
-    each("kvkeep_tenant_keep_limit_bytes", "The most that it may pin and keep.", |tenant| Some(tenant.keep_limit));
-    each("kvkeep_tenant_quota_bytes", "This group's share of a tenant's quota.", |tenant| tenant.quota);
+    each("kvkeep_tenant_used_bytes", "Bytes of disk that a tenant holds.", &|tenant| Some(tenant.used));
+    each("kvkeep_tenant_uncompressed_bytes", "Their size before compression.", &|tenant| Some(tenant.uncompressed));
+    each("kvkeep_tenant_pinned_bytes", "Those of its bytes that are pinned.", &|tenant| Some(tenant.pinned));
+    each("kvkeep_tenant_kept_bytes", "Those of its pinned bytes that are kept.", &|tenant| Some(tenant.kept));
+    each("kvkeep_tenant_keep_limit_bytes", "The most that it may pin and keep.", &|tenant| Some(tenant.keep_limit));
+    each("kvkeep_tenant_quota_bytes", "This group's share of a tenant's quota.", &|tenant| tenant.quota);
+    each("kvkeep_tenant_whole_quota_bytes", "Its quota over all groups.", &|tenant| tenant.quota_in_all());
+    each("kvkeep_tenant_room_bytes", "The disks by which this group's share is due.", &|tenant| {
+        tenant.quota_in_all().map(|_| crate::overview::room_for(tenant.id, status))
+    });
 }
 
 #[test]

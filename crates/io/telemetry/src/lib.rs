@@ -6,6 +6,7 @@
 //! | `/metrics` | masters and nodes | Prometheus text |
 //! | `/`, `/status.json` | masters | the status page, and what it draws |
 
+mod advice;
 mod cluster_metrics;
 mod exposition;
 mod log_queue;
@@ -20,7 +21,7 @@ mod server;
 
 pub use log_queue::{flush_logs, log_line};
 pub use logs::LogArgs;
-pub use overview::{GroupView, Overview, disagreements, shares_of_quota};
+pub use overview::{GroupView, Overview, disagreements, merge_clients, shares_of_quota};
 pub use problems::add_evident_problems;
 pub use recorder::{CounterLog, record_metrics};
 pub use server::{WebServer, serve_master, serve_node, serve_page, web_descriptors};

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use kvkeep_protocol::{
     ClusterId, GroupList, MasterList, TenantId,
-    admin::{ClusterStatus, MasterStatus, NamespaceState, NotedGroup, Problem, Role, TenantStatus},
+    admin::{ClientStatus, ClusterStatus, LISTED_CLIENTS, MasterStatus, NotedGroup, Problem, Role, TenantStatus},
     outcomes::Period,
 };
 use serde_json::{Value, json};
 
-use crate::{add_evident_problems, saturation};
+use crate::{add_evident_problems, advice, saturation};
 
-/// A share of a quota may be off by this part of what is due, before that is a problem.
+/// A share of a quota may be off by this part of what is due, before that is a problem. deploy/alerts.yml has the same rule.
 const UNEVEN_PART: u64 = 4;
 
 pub struct Overview {
@@ -48,7 +48,7 @@ impl GroupView {
         match self.line {
             MasterList { is_retired: true, .. } => "retired",
             MasterList { is_pending: true, .. } => "pending",
-            _ if self.trouble.is_some() => "down",
+            _ if self.trouble.is_some() || self.status.is_down => "down",
             _ => "serving",
         }
     }
@@ -59,7 +59,7 @@ impl GroupView {
 
     /// The bytes that are used on the disks that serve, and their capacity.
     pub fn fullness(&self) -> (u64, u64) {
-        let serving = self.status.namespaces.iter().filter(|it| it.state == NamespaceState::Open && !it.silent);
+        let serving = self.status.namespaces.iter().filter(|it| it.is_serving());
         serving.fold((0, 0), |(used, capacity), disk| (used + disk.used, capacity + disk.capacity))
     }
 }
@@ -124,6 +124,12 @@ fn sum(groups: &[GroupView]) -> ClusterStatus {
         if line.is_pending {
             let message = format!("Group {number} is pending, so workers don't use it. Run its `kvkeep init` again.");
             whole.problems.push(Problem::new("group_pending", number, message));
+        } else if status.is_down {
+            whole.problems.push(Problem::new(
+                "group_down",
+                number,
+                format!("Group {number} can neither save nor load."),
+            ));
         } else if let Some(trouble) = trouble {
             let message = format!("Group {number} serves nothing, and no remove or purge can be confirmed: {trouble}.");
             whole.problems.push(Problem::new("group_down", number, message));
@@ -134,6 +140,8 @@ fn sum(groups: &[GroupView]) -> ClusterStatus {
         whole.waiting_for.extend(own.waiting_for);
         whole.namespaces.extend(own.namespaces);
         whole.witnesses.extend(own.witnesses);
+        whole.clients.extend(own.clients);
+        whole.client_count = whole.client_count.max(own.client_count);
         whole.withholding |= own.withholding;
         whole.objects += own.objects;
         whole.used += own.used;
@@ -160,7 +168,30 @@ fn sum(groups: &[GroupView]) -> ClusterStatus {
     }
     whole.tenants = tenants.into_values().collect();
     whole.saturated = saturation::find(&whole);
+    whole.is_down = groups.iter().all(|it| it.state() != "serving");
+    whole.advice = advice::of(&whole.last_minute);
+    whole.clients = merge_clients(std::mem::take(&mut whole.clients));
+    whole.clients.truncate(LISTED_CLIENTS);
     whole
+}
+
+/// Makes one entry of those that a process has as one tenant, in one group or several, and puts them in order.
+pub fn merge_clients(clients: Vec<ClientStatus>) -> Vec<ClientStatus> {
+    let (mut merged, mut places) = (Vec::<ClientStatus>::new(), BTreeMap::new());
+    for client in clients {
+        let whose = client.process.clone().map(|process| (process, client.tenant.clone()));
+        let place = whose.map(|whose| *places.entry(whose).or_insert(merged.len()));
+        match place.and_then(|place| merged.get_mut(place)) {
+            Some(known) => {
+                known.recent += client.recent;
+                known.recent_ms = known.recent_ms.max(client.recent_ms);
+                known.key_space = known.key_space.take().or(client.key_space);
+            }
+            None => merged.push(client),
+        }
+    }
+    merged.sort_by_cached_key(|client| ClientStatus::rank(&client.recent));
+    merged
 }
 
 fn add_period(sum: &mut Period, more: Period) {
@@ -224,12 +255,14 @@ pub fn disagreements(list: &GroupList, statuses: &[&ClusterStatus]) -> Vec<Probl
     problems
 }
 
+pub(crate) fn room_for(tenant: TenantId, status: &ClusterStatus) -> u64 {
+    let disks = status.namespaces.iter().filter(|it| !it.departed && !it.draining);
+    disks.filter(|it| it.owner.is_none_or(|owner| owner == tenant)).fold(0, |sum, it| sum.saturating_add(it.capacity))
+}
+
 /// Divides a tenant's quota by the room that each group has for it. A group that has not answered counts as an average one.
 pub fn shares_of_quota(tenant: TenantId, quota: u64, groups: &[Option<&ClusterStatus>]) -> Vec<u64> {
-    let room = |status: &ClusterStatus| -> u128 {
-        let disks = status.namespaces.iter().filter(|it| !it.departed && !it.draining);
-        disks.filter(|it| it.owner.is_none_or(|owner| owner == tenant)).map(|it| u128::from(it.capacity)).sum()
-    };
+    let room = |status: &ClusterStatus| u128::from(room_for(tenant, status));
     let known = Vec::from_iter(groups.iter().flatten().map(|status| room(status)));
     let average = known.iter().sum::<u128>() / known.len().max(1) as u128;
     let rooms = Vec::from_iter(groups.iter().map(|it| if average == 0 { 1 } else { it.map_or(average, room) }));
@@ -245,7 +278,8 @@ pub fn shares_of_quota(tenant: TenantId, quota: u64, groups: &[Option<&ClusterSt
 
 fn uneven_quotas(groups: &[GroupView], tenants: &[TenantStatus]) -> Option<Problem> {
     let live = groups.iter().filter(|it| !it.line.is_retired);
-    let live = live.map(|it| (it.state() == "serving").then_some(&it.status)).collect::<Option<Vec<_>>>()?;
+    let live =
+        live.map(|it| (it.line.is_live() && it.trouble.is_none()).then_some(&it.status)).collect::<Option<Vec<_>>>()?;
     let shares =
         Vec::from_iter(live.iter().map(|it| BTreeMap::from_iter(it.tenants.iter().map(|it| (it.id, it.quota)))));
     let live = Vec::from_iter(live.into_iter().map(Some));

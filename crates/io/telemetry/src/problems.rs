@@ -2,7 +2,7 @@
 
 use kvkeep_protocol::admin::{ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Problem, Role};
 
-use crate::{racks, saturation};
+use crate::{advice, racks, saturation};
 
 /// Adds the problems that show in the primary's lists of masters and disks to those that it named itself, and says what is
 /// saturated.
@@ -14,6 +14,8 @@ pub fn add_evident_problems(status: &mut ClusterStatus) {
     status.problems.append(&mut evident);
     racks::add_problems(status);
     status.saturated = saturation::find(status);
+    status.is_down |= !status.namespaces.iter().any(NamespaceStatus::is_serving);
+    status.advice = advice::of(&status.last_minute);
 }
 
 /// A lent disk takes only its own tenant's puts, which is enough only where there are no nodes.
@@ -42,7 +44,7 @@ fn of_master(MasterStatus { address, role, .. }: &MasterStatus) -> Option<Proble
 fn of_witness(disk: &NamespaceStatus) -> Option<Problem> {
     let NamespaceStatus { id, host, address, .. } = disk;
     let message = format!("Witness {id} on {host} at {address} does not answer.");
-    let is_missed = disk.silent && (disk.seated || !disk.departed) && !disk.ahead;
+    let is_missed = disk.silent && (disk.seated || disk.is_expected()) && !disk.ahead;
     is_missed.then(|| Problem::new("witness_silent", id, message))
 }
 
@@ -50,7 +52,13 @@ fn of_disk(disk: &NamespaceStatus) -> Option<Problem> {
     let (kind, what) = match disk.state {
         // The primary names this one itself.
         _ if disk.ahead => return None,
-        NamespaceState::Dormant if disk.departed => return None,
+        NamespaceState::Dormant if !disk.is_expected() => return None,
+        NamespaceState::Dormant if disk.draining && disk.is_empty() => {
+            ("disk_dormant", "was drained and has stopped. `kvkeep forget` it")
+        }
+        NamespaceState::Dormant if disk.overdue => {
+            ("disk_dormant", "has been away for over an hour. If it is gone for good, `kvkeep forget` it")
+        }
         NamespaceState::Dormant => ("disk_dormant", "has lost its lease, and its objects are hidden"),
         _ if disk.silent => ("disk_silent", "is silent or stalled, and its objects are hidden"),
         NamespaceState::Quarantined => ("disk_quarantined", "serves nothing until it is fenced and rebuilt"),
@@ -58,7 +66,8 @@ fn of_disk(disk: &NamespaceStatus) -> Option<Problem> {
         NamespaceState::Open => ("disk_read_only", "fails or delays writes, so it takes no puts"),
     };
     let NamespaceStatus { id, host, address, .. } = disk;
-    Some(Problem::new(kind, id, format!("Disk {id} on {host} at {address} {what}.")))
+    let rack = disk.rack.as_ref().map(|rack| format!(" in rack {rack}")).unwrap_or_default();
+    Some(Problem::new(kind, id, format!("Disk {id} on {host} at {address}{rack} {what}.")))
 }
 
 #[test]

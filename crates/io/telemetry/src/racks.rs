@@ -15,7 +15,7 @@ pub(crate) fn add_problems(status: &mut ClusterStatus) {
     for (rack, disks) in racks {
         // Lenders come and go. But nodes that hide objects are missed for as long as nothing stands in their place.
         let is_missed = |it: &&NamespaceStatus| {
-            it.owner.is_none() && !it.ahead && (!it.departed || it.objects > 0 && !serving.contains(&it.host))
+            it.owner.is_none() && !it.ahead && (it.is_expected() || it.objects > 0 && !serving.contains(&it.host))
         };
         let nodes = || disks.iter().filter(|it| it.owner.is_none());
         if !disks.iter().any(is_missed) || nodes().any(|it| !it.silent) {

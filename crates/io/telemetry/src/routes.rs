@@ -86,6 +86,7 @@ impl Subject {
             ("/", Self::Master(..) | Self::Cluster(_)) => ok("text/html", include_str!("../page/index.html")),
             ("/page.css", _) => ok("text/css", include_str!("../page/page.css")),
             ("/page.js", _) => ok("text/javascript", include_str!("../page/page.js")),
+            ("/clients.js", _) => ok("text/javascript", include_str!("../page/clients.js")),
             ("/dom.js", _) => ok("text/javascript", include_str!("../page/dom.js")),
             ("/disks.js", _) => ok("text/javascript", include_str!("../page/disks.js")),
             ("/groups.js", _) => ok("text/javascript", include_str!("../page/groups.js")),

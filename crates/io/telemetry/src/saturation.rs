@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 
 use kvkeep_protocol::{
-    admin::{Busy, ClusterStatus, NamespaceState, NamespaceStatus, SATURATED, Saturation},
+    admin::{Busy, ClusterStatus, NamespaceStatus, SATURATED, Saturation},
     mount::Gauge,
 };
 
 /// The kinds of which some are full.
 pub(crate) fn find(status: &ClusterStatus) -> Vec<Saturation> {
-    let drives: Vec<_> =
-        status.namespaces.iter().filter(|disk| disk.state == NamespaceState::Open && !disk.silent).collect();
+    let drives: Vec<_> = status.namespaces.iter().filter(|disk| disk.is_serving()).collect();
     // Each of a node's disks tells of the same link.
     let links: BTreeMap<_, _> = drives.iter().map(|disk| (&disk.address, *disk)).collect();
     let links: Vec<_> = links.into_values().collect();

@@ -134,11 +134,11 @@ impl Master {
                 self.standing.saved(catalog, slot);
             }
             if let Change::Removed(removal) = change {
-                self.out.count_drop(removal.cause);
+                self.out.count_drop(removal.cause, removal.record.blocks(), matches!(self.role, Role::Primary(_)));
                 self.ranking.evicted.observe(now, catalog, removal);
             }
             if let (Change::AbsenceSet(_), &Command::Object(ObjectCommand::Drop { cause, .. })) = (change, command) {
-                self.out.count_drop(cause);
+                self.out.count_drop(cause, 0, matches!(self.role, Role::Primary(_)));
             }
             // The stored snapshot lacks what the new level adds to it, such as the records' parents.
             if matches!(change, Change::LevelRaised) && catalog.records() > 0 {

@@ -21,7 +21,11 @@ pub(crate) struct TenantNames(BTreeMap<TenantId, String>);
 
 impl TenantNames {
     pub fn of(&self, tenant: &Tenant) -> Option<String> {
-        tenant.name.as_ref().or(self.0.get(&tenant.id)).cloned()
+        tenant.name.clone().or_else(|| self.heard(tenant.id))
+    }
+
+    pub fn heard(&self, tenant: TenantId) -> Option<String> {
+        self.0.get(&tenant).cloned()
     }
 }
 

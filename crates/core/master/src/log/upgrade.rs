@@ -3,10 +3,7 @@
 //! The log judges the disks. A master's release is what its latest link said, and counts only while it can be heard. One that
 //! is put back just as the level rises is like one that returns later: it stops when it comes to that entry.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-};
+use std::{collections::BTreeMap, io};
 
 use kvkeep_catalog::{Catalog, TermCommand};
 use kvkeep_protocol::{
@@ -15,18 +12,11 @@ use kvkeep_protocol::{
     release::{Clients, Server, ServerRole, TooOld, UpgradeStatus, list_servers},
 };
 
-use crate::{Master, context::Caller, role};
+use crate::{Master, context::Caller};
 
 #[derive(Default)]
 pub(crate) struct Releases {
     masters: BTreeMap<Address, Release>,
-    clients: BTreeMap<ConnectionId, Release>,
-}
-
-impl Releases {
-    pub fn closed(&mut self, connection: ConnectionId) {
-        self.clients.remove(&connection);
-    }
 }
 
 impl Master {
@@ -34,7 +24,7 @@ impl Master {
     pub fn learn_release(&mut self, connection: ConnectionId, peer: Principal, release: Release) {
         match peer {
             Principal::Master(address) => _ = self.releases.masters.insert(address, release),
-            Principal::Tenant(_) => _ = self.releases.clients.insert(connection, release),
+            Principal::Tenant(_) => self.clients.entry(connection).release = Some(release),
             Principal::Node | Principal::Operator => {}
         }
     }
@@ -67,12 +57,8 @@ impl Master {
     }
 
     fn clients_by_release(&self) -> Vec<Clients> {
-        let (mut lent, mut counts) = (BTreeSet::new(), BTreeMap::new());
-        // A lender's disk has a connection of its own.
-        if let role::Role::Primary(primary) = &self.role {
-            lent.extend(primary.links_of_disks());
-        }
-        for (_, release) in self.releases.clients.iter().filter(|(link, _)| !lent.contains(link)) {
+        let mut counts = BTreeMap::new();
+        for release in self.connected_clients().filter_map(|(_, client)| client.release.as_ref()) {
             *counts.entry(release).or_default() += 1;
         }
         counts.into_iter().map(|(release, count)| Clients { release: release.clone(), count }).collect()

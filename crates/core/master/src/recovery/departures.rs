@@ -1,13 +1,13 @@
 //! Dormant disks that nobody need wait for.
 //!
-//! This is a guess, so it decides only whether a disk is waited for, or listed as a problem. Its records are kept all the same.
+//! This is a guess, so it decides only whether a disk is waited for. Its records are kept all the same.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use kvkeep_catalog::{Catalog, Mounted};
 use kvkeep_protocol::{NamespaceId, TenantId};
 
-/// How long a node's dormant disk is a problem. A pod that has left for good can't be told from one that is late.
+/// How long a node's dormant disk is waited for. A pod that has left for good can't be told from one that is late.
 const AWAITED_FOR: Duration = Duration::from_secs(3600);
 
 /// A disk has departed if it is dormant and was lent, or has been away for long, or another serves at its host and path.
@@ -26,6 +26,11 @@ pub(crate) fn departed(catalog: &Catalog, unix_s: u32) -> BTreeSet<NamespaceId> 
         disk.owner.is_some() || is_long_gone(disk, unix_s) || is_replaced
     };
     disks().filter(has_departed).map(|disk| disk.id).collect()
+}
+
+/// Those that have departed only by being away for long. They stay a problem until they return or are forgotten.
+pub(crate) fn overdue(catalog: &Catalog, unix_s: u32) -> BTreeSet<NamespaceId> {
+    &departed(catalog, unix_s) - &departed(catalog, 0)
 }
 
 /// Whether it has been dormant for longer than any reboot takes.

@@ -133,6 +133,7 @@ impl Master {
         } else if let Request::Report(outcomes) = request {
             let is_known = self.catalog().tenant_number(tenant).is_some();
             self.reports.add(is_known.then_some(tenant), *outcomes);
+            self.clients.reported(caller.connection, *outcomes);
             if self.is_crowded && self.traffic.is_calm(&self.lookups) {
                 self.out.reply(caller, Reply::Calm);
             }
@@ -204,6 +205,10 @@ impl Master {
             }
             (AdminRequest::UpgradeStatus, Role::Primary(_)) => {
                 return self.out.answer(caller, AdminReply::Upgrade(self.upgrade_status().into()));
+            }
+            (AdminRequest::Clients, Role::Primary(_)) => {
+                let (_, all) = self.list_clients(&self.catalog(), usize::MAX);
+                return self.out.answer(caller, AdminReply::Clients(all));
             }
             (AdminRequest::FinishUpgrade { skip_dormant }, Role::Primary(_)) => {
                 return self.finish_upgrade(now, caller, skip_dormant);

@@ -79,6 +79,10 @@ impl KeySpaces {
         self.workers.insert(connection, workers.collect());
     }
 
+    pub fn of(&self, connection: ConnectionId) -> Option<&KeySpace> {
+        Some(&self.workers.get(&connection)?.first()?.key_space)
+    }
+
     pub fn tick(&mut self, now: Time) {
         self.now = now;
     }

@@ -1,5 +1,6 @@
 //! This master's view of the cluster, for operators.
 
+pub(crate) mod clients;
 pub(crate) mod counts;
 pub(crate) mod key_spaces;
 pub(crate) mod master_racks;
@@ -25,7 +26,7 @@ use kvkeep_protocol::{
 use crate::{
     Master,
     primary::{keep_limits, room_by_copies},
-    recovery::departures::departed,
+    recovery::departures::{departed, overdue},
     role::Role,
     serve::groups::noted_groups,
 };
@@ -128,12 +129,13 @@ impl Master {
         let (group, catalog) = (self.consensus.status(), &*self.catalog());
         let primary = if let Role::Primary(primary) = &self.role { Some(primary) } else { None };
         let slices = (TOTAL_SLICES / catalog.namespaces().count().max(1) as u64).clamp(1, 64);
-        let departed = departed(catalog, self.time.unix_s);
+        let (departed, overdue) = (departed(catalog, self.time.unix_s), overdue(catalog, self.time.unix_s));
         let (mut namespaces, mut witnesses) = (Vec::new(), Vec::new());
         for (number, namespace) in catalog.namespaces() {
             let mut status = logged_status(namespace, slices);
             status.objects -= catalog.damaged_blocks(Some(status.id));
             status.departed = departed.contains(&status.id);
+            status.overdue = overdue.contains(&status.id);
             status.ahead = catalog.doubts().lost.get(&status.owner) == Some(&status.id);
             if let Some(primary) = primary {
                 primary.describe(catalog, number, &mut status);
@@ -157,7 +159,13 @@ impl Master {
         let (problems, mut key_spaces) = (self.problems(catalog), self.key_spaces.by_tenant());
         let keep_limits = keep_limits(catalog, self.config.max_records, &departed);
         let whole_quotas = BTreeMap::from_iter(catalog.whole_quotas());
+        let (client_count, clients) = self.list_clients(catalog, admin::LISTED_CLIENTS);
         ClusterStatus {
+            client_count,
+            clients,
+            is_down: primary.is_some_and(|primary| primary.is_down(catalog)),
+            advice: None,
+            dropped_as_primary: self.out.dropped_as_primary,
             cluster: group.cluster,
             epoch: catalog.epoch(),
             primary: group.primary.filter(serving),

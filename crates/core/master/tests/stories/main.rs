@@ -11,6 +11,7 @@ mod fair_turns;
 mod group;
 mod health;
 mod keeps;
+mod key_spaces;
 mod lagging_policy;
 mod lasting_pins;
 mod mounts;

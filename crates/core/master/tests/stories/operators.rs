@@ -3,9 +3,9 @@
 use kvkeep_catalog::{Catalog, MAX_TENANTS, run_in_turn};
 use kvkeep_protocol::{
     ConnectionId, Principal, TenantId, Time,
-    admin::{AdminReply, AdminRequest, Busy},
+    admin::{AdminReply, AdminRequest, Busy, Process},
     objects::*,
-    outcomes::Misses,
+    outcomes::{Misses, Outcomes},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -19,7 +19,7 @@ fn ask_for(stage: &mut Stage, keys: impl IntoIterator<Item = u128>) -> usize {
     found.iter().take_while(|found| matches!(found, Found::Hit(_))).count()
 }
 
-fn by_cause(stage: &Stage) -> [u64; 5] {
+fn by_cause(stage: &Stage) -> [u64; 7] {
     let status = stage.master.status();
     assert_eq!(status.tenants[0].misses, status.misses);
     status.misses.by_cause().map(|(_, blocks)| blocks)
@@ -46,7 +46,7 @@ fn each_block_of_a_prompt_misses_for_its_own_cause() {
     let stored = (0..80).rfind(|&key| stage.find(key) != Found::Miss).unwrap();
 
     assert_eq!(ask_for(&mut stage, [stored, evicted, declined, removed, new, new + 1]), 1);
-    assert_eq!(by_cause(&stage), [2, 1, 1, 0, 1]);
+    assert_eq!(by_cause(&stage), [2, 1, 1, 0, 1, 0, 0]);
     let misses = stage.master.status().misses;
     assert_eq!((misses.avoidable, misses.evictions), (1, stage.master.status().totals.evicted));
     assert!((3..=5).contains(&misses.age_at_eviction().unwrap().as_secs()), "{misses:?}");
@@ -54,7 +54,7 @@ fn each_block_of_a_prompt_misses_for_its_own_cause() {
     stage.node(0).beating = false;
     stage.pass_ms(2000);
     assert_eq!(ask_for(&mut stage, [stored, new]), 0);
-    assert_eq!(by_cause(&stage), [3, 1, 1, 1, 1]);
+    assert_eq!(by_cause(&stage), [3, 1, 1, 1, 1, 0, 0]);
 }
 
 #[test]
@@ -83,6 +83,88 @@ fn blocks_behind_a_gap_miss_for_the_gaps_cause() {
     assert_eq!(ask_for(&mut stage, [1000, stored]), 0);
     let Misses { never_saved, evicted, .. } = stage.master.status().misses;
     assert_eq!((never_saved, evicted), (2, 2));
+}
+
+#[test]
+fn a_block_past_its_time_to_live_has_expired_however_it_went() {
+    let mut stage = Stage::with_nodes(1);
+    for key in 0..100 {
+        let brief = Reserve { ttl_s: 10, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &brief);
+    }
+    let ask_for_all = |stage: &mut Stage| {
+        let before = stage.master.status().misses;
+        let hits = (0..100).map(|key| ask_for(stage, [key]) as u64).sum::<u64>();
+        let now = stage.master.status().misses;
+        [hits, now.evicted - before.evicted, now.avoidable - before.avoidable, now.expired - before.expired]
+    };
+    let [hits, evicted, avoidable, expired] = ask_for_all(&mut stage);
+    assert!(hits > 0 && avoidable > 0 && (hits + evicted, expired) == (100, 0));
+    stage.hold_jobs = true;
+    stage.pass_ms(12_000);
+    assert!(stage.master.catalog().records() > 0);
+    assert_eq!(ask_for_all(&mut stage), [0, 0, 0, 100], "before the sweep");
+    stage.release_jobs();
+    stage.pass_ms(3000);
+    assert_eq!(stage.master.catalog().records(), 0);
+    assert_eq!(ask_for_all(&mut stage), [0, 0, 0, 100], "after it");
+}
+
+#[test]
+fn no_disks_are_promised_to_bring_back_what_was_purged_or_lost() {
+    let mut stage = Stage::with_nodes(1);
+    (0..100).for_each(|key| _ = stage.put(key));
+    assert_eq!(stage.admin(AdminRequest::Purge(tenant())), AdminReply::Done);
+    (100..110).for_each(|key| _ = stage.put(key));
+    stage.add_node(1.into());
+    stage.node(0).beating = false;
+    stage.pass_ms(20_000);
+    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+    assert_eq!((0..110).map(|key| ask_for(&mut stage, [key])).sum::<usize>(), 0);
+    assert_eq!((by_cause(&stage), stage.master.status().misses.avoidable), ([0, 0, 0, 0, 100, 0, 10], 0));
+}
+
+#[test]
+fn a_nodes_disk_that_has_been_away_for_hours_is_still_expected() {
+    let mut stage = Stage::with_nodes(3);
+    stage.node(0).beating = false;
+    stage.pass_ms(20_000);
+    assert!(!stage.namespace(0).departed && !stage.namespace(0).overdue);
+    stage.pass_ms(3_700_000);
+    assert!(stage.namespace(0).departed && stage.namespace(0).is_expected());
+}
+
+#[test]
+fn of_6000_clients_the_late_ones_come_first_until_they_have_been_on_time_for_a_minute() {
+    let mut stage = Stage::with_nodes(1);
+    let (link, before) = (|pid: u32| ConnectionId(1 << 40 | u64::from(pid)), stage.master.status().client_count);
+    for pid in 0..6000 {
+        stage.master.learn_process(link(pid), Process { host: format!("gpu-{}", pid / 8), pid });
+        stage.master.connected(link(pid), Principal::Tenant(tenant()));
+    }
+    let report = |stage: &mut Stage, late: &[u32]| {
+        for pid in 0..6000 {
+            let found_bytes = 1000 + u64::from(pid);
+            let on_time_bytes = if late.contains(&pid) { 0 } else { found_bytes };
+            stage.post(
+                link(pid),
+                Request::Report(Box::new(Outcomes { found_bytes, on_time_bytes, ..Default::default() })),
+            );
+        }
+        stage.pass_ms(10_000);
+        let listed = stage.master.status().clients;
+        assert_eq!(listed.len(), 20);
+        Vec::from_iter(listed[..3].iter().map(|client| client.process.as_ref().unwrap().pid))
+    };
+    assert_eq!(report(&mut stage, &[17, 4000]), [4000, 17, 5999]);
+    let first = stage.master.status().clients.remove(0);
+    assert_eq!((first.recent.late_bytes(), first.recent_ms / 1000), (5000, 10));
+    assert_eq!(report(&mut stage, &[]), [4000, 17, 5999]);
+    assert_eq!((0..5).map(|_| report(&mut stage, &[])).last().unwrap(), [5999, 5998, 5997]);
+
+    stage.master.closed(link(5999));
+    let AdminReply::Clients(all) = stage.admin(AdminRequest::Clients) else { panic!() };
+    assert_eq!([all.len() as u64, stage.master.status().client_count], [before + 5999; 2]);
 }
 
 /// The hits and the misses of skewed traffic, after the cache has filled.

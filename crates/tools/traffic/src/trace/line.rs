@@ -60,22 +60,34 @@ pub struct Parsed {
     pub prompt_tokens: Option<f64>,
 }
 
+const FORMAT: &str = "a trace has one JSON object on each line";
+
 /// `None` for a blank line.
 pub fn parse_line(number: usize, bytes: &[u8], unit: Option<TimeUnit>) -> Result<Option<Parsed>, String> {
+    // Any line may have a mark, as traces get concatenated.
+    let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_end();
+    if text.trim_ascii_start().starts_with(b"[") {
+        return Err(format!("this begins a JSON array, and {FORMAT}. `jq -c '.[]'` converts it"));
+    }
     if bytes.len() as u64 > MAX_LINE_BYTES {
         return Err(format!("longer than {} MiB", MAX_LINE_BYTES >> 20));
     }
     if bytes.starts_with(&[0xff, 0xfe]) || bytes.starts_with(&[0xfe, 0xff]) {
         return Err("this is UTF-16: save the trace as UTF-8".into());
     }
-    // Any line may have a mark, as traces get concatenated.
-    let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_end();
     if text.is_empty() {
         return Ok(None);
     }
     let line: Line = serde_json::from_slice(text).map_err(|error| {
         // The parser saw one line, so its own line number would mislead.
-        error.to_string().replace(" at line 1 column ", " at column ")
+        let words = error.to_string().replace(" at line 1 column ", " at column ");
+        match error.is_data() {
+            true => words,
+            false if text.contains(&b'\r') => {
+                format!("its lines end with CR alone, and {FORMAT}. Save it with LF or CRLF")
+            }
+            false => format!("{words}: {FORMAT}, and no comments"),
+        }
     })?;
     let tenant = line.tenant.map(parse_tenant).transpose()?;
     let block_bytes = line.block_bytes.map(|value| parse_size("block_bytes", value)).transpose()?;

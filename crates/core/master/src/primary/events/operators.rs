@@ -139,6 +139,12 @@ impl Primary {
         })
     }
 
+    /// Whether it can neither save nor load, whatever its disks do.
+    pub fn is_down(&self, catalog: &Catalog) -> bool {
+        let doubts = catalog.doubts();
+        doubts.lost.contains_key(&None) || doubts.unwitnessed_doubt.is_some() || self.witnesses.has_lapsed()
+    }
+
     /// What is wrong now, as far as only the primary can tell.
     pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
         self.mounts.problems(problems);

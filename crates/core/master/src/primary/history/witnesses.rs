@@ -167,8 +167,12 @@ impl Witnesses {
             && seating.catalog.doubts().panels().any(|panel| panel.disks.contains(&disk) && is_short(panel))
     }
 
+    pub fn has_lapsed(&self) -> bool {
+        self.tenure.has_long_lapsed() && self.members.is_anyone_away
+    }
+
     pub fn problem(&self) -> Option<Problem> {
-        let message = if self.tenure.has_long_lapsed() && self.members.is_anyone_away {
+        let message = if self.has_lapsed() {
             "A master and most of the witnesses are out of reach, so gets and puts are unavailable. This wait is needed only until `kvkeep upgrade finish`. Start either, or if the master is gone for good, run `kvkeep masters remove`."
         } else if self.await_absent_master() {
             "Witnesses were forgotten or replaced while a master is away, which must learn of that before others take their seats. Removes may be unavailable until then. Start it, or if it is gone for good, run `kvkeep masters remove`."

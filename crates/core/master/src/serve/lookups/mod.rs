@@ -145,7 +145,8 @@ impl Lookups {
 
     /// These totals, with those of the lookups.
     pub(crate) fn add_totals(&self, mut others: Totals) -> Totals {
-        others.add_lookups(&self.0.usage.lock().totals);
+        let is_primary = matches!(self.published().source, Source::Primary { .. });
+        others.add_lookups(self.0.usage.lock().totals(is_primary));
         others
     }
 

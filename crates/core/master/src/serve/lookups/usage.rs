@@ -21,7 +21,10 @@ const MAX_UNNOTED_WITH_PINS: usize = 1 << 15;
 
 #[derive(Default)]
 pub(super) struct Usage {
-    pub totals: Totals,
+    /// What has yet to be counted by a primary, this master or another.
+    totals: Totals,
+    /// What this master has counted while it was the primary. It never falls, and no other master has any of it.
+    counted: Totals,
     hits: Hits,
 }
 
@@ -97,6 +100,13 @@ impl Usage {
         hits.chains().for_each(|(tenant, chain)| self.hits.push(tenant, chain));
     }
 
+    pub fn totals(&mut self, is_primary: bool) -> &Totals {
+        if is_primary {
+            self.counted.add_lookups(&mem::take(&mut self.totals));
+        }
+        &self.counted
+    }
+
     pub fn take_hits(&mut self) -> Hits {
         mem::take(&mut self.hits)
     }
@@ -105,7 +115,7 @@ impl Usage {
         if self.totals == Totals::default() {
             return None;
         }
-        let Self { totals, hits } = mem::take(self);
+        let (totals, hits) = (mem::take(&mut self.totals), self.take_hits());
         let keys = |chain| by_key(chain).map(|copies| copies[0].key).collect();
         let chains = hits.chains().map(|(tenant, chain)| (tenant, keys(chain))).collect();
         Some(Uses { totals: Box::new(totals), chains, missed: hits.missed })

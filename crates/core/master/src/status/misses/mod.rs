@@ -3,15 +3,15 @@
 //! Every master follows a sample of the keys through the log, so the memory of them outlives a failover. Only the primary
 //! counts. It informs operators, and sizes the extra copies.
 //!
-//! Invariant: it takes about 2 MB at most, whatever the cluster's size, and a key outside the sample costs one multiplication.
+//! Invariant: it takes about 5 MB at most, whatever the cluster's size, and a key outside the sample costs one multiplication.
 
 mod sample;
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Cause, Change, Removal};
+use kvkeep_catalog::{Catalog, Cause, Change, Name, Record, Removal, run_name};
 use kvkeep_eviction::ExtraShare;
-use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time, outcomes::Misses};
+use kvkeep_protocol::{ExtentGeneration, KeyDigest, KeyedHash, KeyedMap, ObjectId, TenantId, Time, outcomes::Misses};
 use lru::LruCache;
 
 pub(crate) use self::sample::Missed;
@@ -27,11 +27,33 @@ const REPORT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 enum Fate {
-    /// Twice the disks would still hold it. With the cache's turnover then.
-    EvictedLately(f64),
-    Evicted,
+    /// With the cache's turnover then, for as long as twice the disks would still hold it.
+    Evicted(Life, Option<f64>),
+    Lost(Life),
     Declined,
     Removed,
+    Expired,
+}
+
+/// What tells whether an object that has gone would be dead by now anyway. No room would then have kept it.
+#[derive(Clone, Copy)]
+struct Life {
+    object: ObjectId,
+    generation: ExtentGeneration,
+    expires_unix_s: u32,
+}
+
+impl Life {
+    fn of(record: &Record) -> Self {
+        Self { object: record.object, generation: record.generation, expires_unix_s: record.terms().expires_unix_s }
+    }
+
+    fn end(self, catalog: &Catalog, tenant: TenantId, unix_s: u32) -> Option<Fate> {
+        if catalog.is_purged(tenant, self.object, self.generation) {
+            return Some(Fate::Removed);
+        }
+        (1..=unix_s.max(catalog.clock_unix_s())).contains(&self.expires_unix_s).then_some(Fate::Expired)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -48,6 +70,8 @@ pub(crate) struct MissTracker {
     /// It only gets sparser, since nothing is known of the keys that a denser one would add.
     sample: Sample,
     now: Time,
+    /// The log's clock stands still once no object has a time to live.
+    pub unix_s: u32,
     is_primary: bool,
     /// A run's first block stands for it here. Lacks what came from a snapshot.
     stored: KeyedMap<Fingerprint, LastUse>,
@@ -68,6 +92,7 @@ impl MissTracker {
         Self {
             sample: Sample::default(),
             now: Time::default(),
+            unix_s: 0,
             is_primary: false,
             stored: KeyedHash::map(secret),
             fates: KeyedHash::map(secret),
@@ -114,10 +139,12 @@ impl MissTracker {
                     .filter_map(|key| sample.pick(key))
                     .for_each(|key| self.lost_last_copy(catalog, key, removal));
             }
-            Change::BlockEnded { name, .. } => {
+            &Change::BlockEnded { name, object } => {
                 if let Some(key) = self.sample.pick(&name.key) {
                     self.stored.remove(&key);
-                    self.remember(key, Fate::Removed);
+                    let run = catalog.holder(Name { key: run_name(object), ..name });
+                    let end = run.and_then(|run| Life::of(run).end(catalog, name.tenant, self.unix_s));
+                    self.remember(key, end.unwrap_or(Fate::Removed));
                 }
             }
             _ => {}
@@ -157,26 +184,37 @@ impl MissTracker {
     #[cold]
     fn lost_last_copy(&mut self, catalog: &Catalog, key: Fingerprint, removal: &Removal) {
         let last_use = self.stored.remove(&key);
-        if removal.cause != Cause::Evicted {
-            return self.remember(key, Fate::Removed);
+        let (life, tenant) = (Life::of(&removal.record), catalog.tenant(removal.record.tenant).id);
+        match removal.cause {
+            Cause::Evicted => {}
+            Cause::Removed => {
+                return self.remember(key, life.end(catalog, tenant, self.unix_s).unwrap_or(Fate::Removed));
+            }
+            _ => return self.remember(key, Fate::Lost(life)),
         }
         let turnover = self.extra_share.evicted(self.sample.weight() as f64 / (1 + catalog.blocks()) as f64);
-        self.remember(key, Fate::EvictedLately(turnover));
+        self.remember(key, Fate::Evicted(life, Some(turnover)));
         self.spared.0.put(key, ());
         let room = (catalog.blocks() / self.sample.weight()).min(MAX_STORED as u64) as usize;
         while self.spared.0.len() > room
             && let Some((oldest, ())) = self.spared.0.pop_lru()
         {
-            self.remember(oldest, Fate::Evicted);
+            if let Some(Fate::Evicted(life, _)) = self.fate(oldest) {
+                self.remember(oldest, Fate::Evicted(life, None));
+            }
         }
         if let Some(last_use) = last_use.filter(|_| self.is_primary) {
             let unread_ms = (self.now - last_use.time).as_millis() as u64;
-            self.count(Some(catalog.tenant(removal.record.tenant).id), |counts, weight| {
+            self.count(Some(tenant), |counts, weight| {
                 let weight = weight * removal.blocks().len() as u64;
                 counts.evictions += weight;
                 counts.unread_ms = counts.unread_ms.saturating_add(weight * unread_ms);
             });
         }
+    }
+
+    fn fate(&self, key: Fingerprint) -> Option<Fate> {
+        self.fates.get(&key).or(self.earlier_fates.get(&key)).copied()
     }
 
     fn remember(&mut self, key: Fingerprint, fate: Fate) {
@@ -191,13 +229,19 @@ impl MissTracker {
 
     /// On the primary, for its own lookups and the standbys'.
     pub fn missed(&mut self, catalog: &Catalog, &Missed { name: (tenant, key), state }: &Missed) {
+        let name = Name { tenant, key };
         let Some(key) = self.sample.pick(&key) else { return };
         let known_tenant = catalog.tenant_number(tenant).map(|_| tenant);
         let fate = match state {
             State::CutOff => self.last_gaps.get(&tenant).copied().flatten(),
-            _ => self.fates.get(&key).or(self.earlier_fates.get(&key)).copied(),
+            _ => self.fate(key),
         };
-        if let (State::Absent, Some(Fate::EvictedLately(turnover))) = (state, fate) {
+        // A record that is dead, or on a disk that is being forgotten, may be waiting for its sweep.
+        let held = catalog.holder(name).map(Life::of);
+        let fate = held.filter(|_| catalog.live_holder(name).is_none()).map(Fate::Lost).or(fate);
+        let life = if let Some(Fate::Evicted(life, _) | Fate::Lost(life)) = fate { Some(life) } else { held };
+        let fate = life.and_then(|life| life.end(catalog, tenant, self.unix_s)).or(fate);
+        if let (State::Absent, Some(Fate::Evicted(_, Some(turnover)))) = (state, fate) {
             self.extra_share.missed(turnover, self.sample.weight());
         }
         // In a sparse sample, a block that was never saved is far more often a prompt's new end than a gap.
@@ -208,8 +252,10 @@ impl MissTracker {
             let (cause, is_avoidable) = match (state, fate) {
                 (State::Hidden, _) => (&mut counts.hidden, false),
                 // The blocks behind an evicted one are the next to go, so that one went only just now.
-                (State::CutOff, Some(Fate::Evicted)) | (_, Some(Fate::EvictedLately(_))) => (&mut counts.evicted, true),
-                (_, Some(Fate::Evicted)) => (&mut counts.evicted, false),
+                (State::CutOff, Some(Fate::Evicted(..))) => (&mut counts.evicted, true),
+                (_, Some(Fate::Evicted(_, turnover))) => (&mut counts.evicted, turnover.is_some()),
+                (_, Some(Fate::Lost(_))) => (&mut counts.lost, false),
+                (_, Some(Fate::Expired)) => (&mut counts.expired, false),
                 (_, Some(Fate::Declined)) => (&mut counts.declined, false),
                 (_, Some(Fate::Removed)) => (&mut counts.removed, false),
                 (_, None) => (&mut counts.never_saved, false),
