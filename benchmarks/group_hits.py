@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The hits of 8 and 16 groups over those of one, and the busiest group's writes over the mean."""
+"""The hits of 8 and 16 groups over those of one, the busiest group's writes over the mean, and how many groups a choice asks."""
 
 import argparse
 import json
@@ -52,7 +52,7 @@ def main() -> None:
         for name, (one, *several) in ((name, [run.result() for run in some]) for name, some in runs.items()):
             parts = (
                 f"{groups} groups {row['hit_rate'] / one['hit_rate']:.1%} of that, busiest {row['busiest_group']:.2f}, "
-                f"writes {row['written_blocks'] / one['written_blocks']:.2f}"
+                f"writes {row['written_blocks'] / one['written_blocks']:.2f}, asked {row['groups_asked']:.1f}"
                 for groups, row in zip(GROUPS[1:], several, strict=True)
             )
             print(f"{name}: {one['hit_rate']:.1%} hits; {'; '.join(parts)}")

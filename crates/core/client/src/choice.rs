@@ -5,12 +5,14 @@
 //! often, the less of it must be written again and the idler that group is. So a conversation stays whole, and a system prompt that many
 //! share gets a copy in each group. journal/choosing-a-group.md has the other rules that were tried.
 
+mod memory;
 mod search;
 
 use std::{fmt, sync::Arc};
 
 use kvkeep_protocol::KeyDigest;
 
+pub use self::memory::{Guess, Memory};
 pub(crate) use self::search::Search;
 
 /// What a move may write again on average, as a part of the prompt's new blocks, if the two groups are about equally busy.
@@ -28,6 +30,13 @@ pub struct Prompt {
     pub length: usize,
     /// Gives the key at a position.
     pub digest: Arc<dyn Fn(usize) -> KeyDigest + Send + Sync>,
+}
+
+impl Prompt {
+    /// The key that draws a group, if so many blocks are held: the first new one, or else the last.
+    fn anchor(&self, held: usize) -> KeyDigest {
+        self.length.checked_sub(1).map(|last| (self.digest)(last.min(held))).unwrap_or_default()
+    }
 }
 
 impl From<Vec<KeyDigest>> for Prompt {
@@ -80,11 +89,10 @@ pub struct Chosen {
 /// Without an offer, both groups are the first. Equal arguments give equal choices in every process.
 pub fn choose(prompt: &Prompt, offers: &[Offer]) -> Chosen {
     let Some(matched) = offers.iter().map(|offer| offer.held).max() else { return Chosen::default() };
-    let anchor = prompt.length.checked_sub(1).map(|last| (prompt.digest)(last.min(matched))).unwrap_or_default();
+    let anchor = prompt.anchor(matched);
     let mean_load = offers.iter().map(Offer::writes).sum::<f64>() / offers.iter().map(Offer::size).sum::<f64>();
     let weight = |offer: &Offer| offer.size() * (mean_load / offer.load()).clamp(1.0 / MOST_BIAS, MOST_BIAS);
-    // Weighted rendezvous hashing: a group that comes or goes changes no draw among the others.
-    let score = |offer: &Offer| weight(offer) / -fraction(anchor, offer.group as u64).ln();
+    let score = |offer: &Offer| score(anchor, offer.group, weight(offer));
     let is_better = |a: &&Offer, b: &&Offer| a.rank().cmp(&b.rank()).then_with(|| score(a).total_cmp(&score(b)));
     let draw = |least| offers.iter().filter(|offer| offer.held >= least).max_by(is_better);
     let [source, drawn] = [matched, 0].map(|least| draw(least).expect("some group holds that many"));
@@ -117,6 +125,11 @@ impl Offer {
     fn load(&self) -> f64 {
         self.writes() / self.size()
     }
+}
+
+/// Weighted rendezvous hashing: a group that comes or goes changes no draw among the others.
+fn score(anchor: KeyDigest, group: usize, weight: f64) -> f64 {
+    weight / -fraction(anchor, group as u64).ln()
 }
 
 /// Uniform between 0 and 1, and never either.

@@ -9,8 +9,8 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    CallError, CallId, Cause, Effect, Failure, Job, Outcome, chain_ends::ChainEnds, group::Group, masters::Masters,
-    matches::Matches, peers::Peers, piece::Ranges, renewals::Renewals, tally::Tally, timing::Terms,
+    CallError, CallId, Cause, Effect, Failure, Job, Outcome, chain_ends::ChainEnds, choice::Memory, group::Group,
+    masters::Masters, matches::Matches, peers::Peers, piece::Ranges, renewals::Renewals, tally::Tally, timing::Terms,
     transfers::Transfers,
 };
 
@@ -21,6 +21,7 @@ pub(crate) struct Process {
     pub now: Time,
     pub transfers: Transfers,
     pub peers: Peers,
+    pub choices: Memory,
     pub ranges: Ranges,
     pub effects: Vec<Effect>,
     pub rack: RackId,

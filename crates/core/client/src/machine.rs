@@ -86,6 +86,7 @@ impl Machine {
             now: Time::default(),
             transfers: Transfers::new(settings),
             peers: Default::default(),
+            choices: Default::default(),
             ranges: Default::default(),
             effects: Vec::new(),
             rack: RackId::NONE,
@@ -221,7 +222,7 @@ impl Machine {
         let cluster = clusters().max_by_key(|&cluster| Some(cluster) != self.groups[group].cluster);
         let work = match call {
             Call::Remove { keys } => Work::Removal(Removal::new(id, keys, self.live_groups())),
-            Call::Choose(prompt) => Work::Search(Search::new(terms, prompt, self.live_groups())),
+            Call::Choose(prompt) => Work::Search(Search::new(terms, prompt, &mut self.process, &self.groups)),
             call => Work::InGroup { group, cluster, task: self.task(group, terms, call) },
         };
         let is_homeless = !is_listed && matches!(work, Work::InGroup { .. });

@@ -60,9 +60,7 @@ pub(crate) struct Masters {
     relayed: Relayed,
     pace: Pace,
     lookups: Lookups,
-    probes: Probes,
-    /// The masters that take probes, in order of preference.
-    probed: Vec<ConnectionId>,
+    pub probes: Probes,
     last_reserve: LastAnswer,
     puts_rest_until: Time,
     /// By the id that the call knows, which is never sent.
@@ -218,7 +216,7 @@ impl Masters {
         }
         let preference = self.preference();
         self.lookups.follow(&preference, changed);
-        self.probed = preference.into_iter().filter(|&link| !self.is_behind(link)).collect();
+        self.probes.masters = preference.into_iter().filter(|&link| !self.is_behind(link)).collect();
         if self.route.as_ref().map(|route| route.primary) != self.finder.primary() {
             (self.slow_relays, self.failed_relays) = (0, 0);
         }
@@ -299,33 +297,17 @@ impl Masters {
         id
     }
 
-    /// Asks how many of these keys lead the prompt that the group holds. `None` if no master can be asked now.
+    /// Asks how many of these keys lead the prompt that the group holds. `None` if no master can be [asked now](Probes::send).
     pub fn probe(
         &mut self,
         now: Time,
         call: CallId,
-        keys: Vec<KeyDigest>,
-        is_second: bool,
+        (keys, earlier): (impl FnOnce() -> Vec<KeyDigest>, &[RequestId]),
         out: &mut Vec<Effect>,
     ) -> Option<RequestId> {
         let id = next_id(&mut self.last_id);
-        let master = self.probes.send(now, (id, call), &self.probed, is_second)?;
-        out.push(Effect::Send(master, ToMaster::Request(id, Request::Probe(keys))));
-        Some(id)
-    }
-
-    /// See [`Probes::owed`].
-    pub fn owed_probe(&self, id: RequestId) -> Option<Option<Time>> {
-        self.probes.owed(id)
-    }
-
-    pub fn probe_overtaken(&mut self, now: Time, id: Option<RequestId>) {
-        self.probes.overtaken(now, id);
-    }
-
-    /// From when no choice waits for this group.
-    pub fn probes_late_at(&self) -> Option<Time> {
-        self.probes.late_at()
+        self.probes.distance = self.pace.distance();
+        self.probes.send(now, (id, call), (keys, earlier), out).then_some(id)
     }
 
     /// Call after every batch of inputs.

@@ -72,6 +72,9 @@ pub struct Row {
     /// Its writes over the mean, if there are several.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub busiest_group: Option<f64>,
+    /// With several groups, how many a choice asked on average.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub groups_asked: Option<f64>,
 }
 
 pub fn measure(traffic: &Traffic, args: &Args) -> anyhow::Result<Vec<Row>> {
@@ -142,6 +145,7 @@ fn measure_one(traffic: &Traffic, args: &Args, capacity_blocks: u32, distinct_bl
         declined_blocks: caches.iter().map(|cache| cache.counts.declined).sum(),
         orphan_share: caches.iter().map(Cache::orphan_share).sum::<f64>() / caches.len() as f64,
         busiest_group: (caches.len() > 1).then(|| groups.imbalance()),
+        groups_asked: (caches.len() > 1).then(|| groups.asked as f64 / requests.len().max(1) as f64),
     }
 }
 

@@ -1,14 +1,17 @@
-//! Learns how much of a prompt each group holds, from a few of its keys.
+//! Learns how much of a prompt the groups hold, from a few of its keys.
 //!
-//! Every group is sent a sample of the keys, and says how many leading ones it has. That bounds what it holds. Most of the sample
+//! A group is sent a sample of the keys, and says how many leading ones it has. That bounds what it holds. Most of the sample
 //! is the prompt's end, where a conversation's last turn stopped, so one round is usually exact for the group that matters.
 //! Only a group that could be chosen is asked again, about the keys between its bounds.
+//!
+//! The [likely](Guess) groups are asked first, and the others only if those are slow or settle nothing. The search ends as soon as
+//! its answers settle the choice. Otherwise it waits for a slow group about as long as the missing blocks would take to compute.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use kvkeep_protocol::{KeyDigest, RequestId, Time, limits::MAX_PROBED_KEYS, objects::Probed};
 
-use super::{Chosen, Offer, Prompt, choose};
+use super::{Chosen, Guess, Offer, Prompt, choose};
 use crate::{
     Outcome,
     context::{Process, Step},
@@ -19,17 +22,20 @@ use crate::{
 
 /// So many of a long prompt's last keys are all in the first sample.
 const DENSE_TAIL: usize = 40;
+/// Half of what a load has to spare. An answer that only makes a count exact gets no more.
+const SHORT_WAIT: Duration = Duration::from_millis(50);
+/// What each missing block adds to that: 16 tokens, at about 3,000 a second.
+const WAIT_PER_BLOCK: Duration = Duration::from_millis(5);
 
 pub(crate) struct Search {
     terms: Terms,
     prompt: Prompt,
+    guess: Guess,
     /// By position, those that have been sent.
     keys: BTreeMap<usize, KeyDigest>,
     /// None if there is only one group.
     inquiries: Vec<Inquiry>,
     first_answer: Option<Time>,
-    /// When the groups were last asked again.
-    asked_again: Option<Time>,
 }
 
 /// What is known of one group.
@@ -44,10 +50,11 @@ struct Inquiry {
 }
 
 enum Stage {
-    /// With the probes that may still be answered, and whether a second master has had its chance.
+    Unasked,
+    /// With the probes that may still be answered, each at another master.
     Asking {
+        since: Time,
         probes: Vec<RequestId>,
-        is_hedged: bool,
     },
     Answered,
     /// It is taken to hold no more than it has shown.
@@ -63,11 +70,15 @@ impl Inquiry {
         matches!(self.stage, Stage::Answered) && self.least() < self.most
     }
 
-    fn ask(&mut self) {
-        (self.sample, self.stage) = (self.next_sample(), Stage::Asking { probes: Vec::new(), is_hedged: false });
+    fn is_unheard(&self) -> bool {
+        self.offer.is_none() && !matches!(self.stage, Stage::LeftOut)
     }
 
-    fn next_sample(&self) -> Vec<usize> {
+    fn ask(&mut self, now: Time, shared: usize) {
+        (self.sample, self.stage) = (self.next_sample(shared), Stage::Asking { since: now, probes: Vec::new() });
+    }
+
+    fn next_sample(&self, shared: usize) -> Vec<usize> {
         let (from, to) = (self.least(), self.most);
         if self.offer.is_some() || to <= MAX_PROBED_KEYS {
             let count = (to - from).min(MAX_PROBED_KEYS);
@@ -76,7 +87,9 @@ impl Inquiry {
         let tail = to - DENSE_TAIL;
         // Each step from either end is four times the last.
         let steps = (0..).map(|power| 1 << (2 * power)).take_while(|&step| step <= tail).take(MAX_PROBED_KEYS / 6);
-        let mut sample = Vec::from_iter(steps.flat_map(|step| [step - 1, tail - step]).chain(tail..to));
+        // These two make the answer exact for a group that has only the shared prefix.
+        let fork = [shared.saturating_sub(1), shared.min(to - 1)];
+        let mut sample = Vec::from_iter(steps.flat_map(|step| [step - 1, tail - step]).chain(fork).chain(tail..to));
         sample.sort_unstable();
         sample.dedup();
         sample
@@ -84,27 +97,26 @@ impl Inquiry {
 }
 
 impl Search {
-    pub fn new(terms: Terms, prompt: Prompt, groups: impl Iterator<Item = usize>) -> Self {
-        let inquiries = groups.map(|group| Inquiry {
-            group,
-            offer: None,
-            most: prompt.length,
-            sample: Vec::new(),
-            stage: Stage::Answered,
-        });
-        let mut inquiries = Some(Vec::from_iter(inquiries)).filter(|all| all.len() > 1).unwrap_or_default();
-        inquiries.iter_mut().for_each(Inquiry::ask);
-        Self { terms, prompt, keys: BTreeMap::new(), inquiries, first_answer: None, asked_again: None }
+    pub fn new(terms: Terms, prompt: Prompt, process: &mut Process, groups: &[Group]) -> Self {
+        let live = Vec::from_iter((0..groups.len()).filter(|&group| groups[group].is_live));
+        let live = if live.len() > 1 { &live[..] } else { &[] };
+        let is_slow = |group: usize| groups[group].masters.probes.is_slow(process.now);
+        // A slow group is not counted on, but is asked with the others if the likely ones settle nothing.
+        let quick = Vec::from_iter(live.iter().copied().filter(|&group| !is_slow(group)));
+        let guess = process.choices.guess(process.now, &prompt, &quick);
+        let inquiry = |&group: &usize| {
+            let mut it = Inquiry { group, offer: None, most: prompt.length, sample: Vec::new(), stage: Stage::Unasked };
+            if guess.likely.is_empty() || guess.likely.contains(&group) {
+                it.ask(process.now, guess.shared);
+            }
+            it
+        };
+        let inquiries = live.iter().map(inquiry).collect();
+        Self { terms, prompt, guess, keys: BTreeMap::new(), inquiries, first_answer: None }
     }
 
     /// Without an `answer`, the group's masters don't know probes.
-    pub fn replied(
-        &mut self,
-        now: Time,
-        groups: &mut [Group],
-        (group, id): (usize, RequestId),
-        answer: Option<Probed>,
-    ) {
+    pub fn replied(&mut self, now: Time, groups: &[Group], (group, id): (usize, RequestId), answer: Option<Probed>) {
         let awaits_it = |it: &&mut Inquiry| matches!(&it.stage, Stage::Asking { probes, .. } if it.group == group && probes.contains(&id));
         let Some(inquiry) = self.inquiries.iter_mut().find(awaits_it) else { return };
         let Some(Probed { held: found, capacity, recent_writes }) = answer else {
@@ -116,87 +128,127 @@ impl Search {
         let offer = Offer { group, held, capacity, recent_writes, preference: groups[group].preference(now) };
         (inquiry.offer, inquiry.stage) = (Some(offer), Stage::Answered);
         self.first_answer.get_or_insert(now);
-        for other in &self.inquiries {
-            if let Stage::Asking { probes, .. } = &other.stage {
-                groups[other.group].masters.probe_overtaken(now, probes.last().copied());
-            }
-        }
     }
 
     pub fn advance(&mut self, process: &mut Process, groups: &mut [Group]) -> Step {
         loop {
-            if let Some(until) = self.ask_and_await(process, groups) {
-                return Step::Wait(until);
+            let (now, slow_at) = (process.now, self.send_due(process, groups));
+            let settled = self.settled(now, groups);
+            let late_at = self.leave_out_the_late(now, groups, settled);
+            let (shared, is_whole) = (self.guess.shared, self.longest() == self.prompt.length);
+            let is_asking = self.inquiries.iter().any(|it| matches!(it.stage, Stage::Asking { .. }));
+            // These may hold the conversation, or show where the shared prefix ends.
+            if !is_asking && !is_whole && self.ask(now, |it| it.is_inexact() && it.least() > shared) {
+                continue;
             }
-            if !self.ask_again_where_it_matters() {
-                return Step::Done(self.give_up());
+            let needs_more = settled.is_none() && (!is_asking || self.is_held_up(now, groups));
+            if needs_more && self.ask(now, |it| matches!(it.stage, Stage::Unasked)) {
+                continue;
             }
-            self.asked_again = Some(process.now);
+            if is_asking {
+                return Step::Wait(earliest([slow_at, late_at]));
+            }
+            if !is_whole && self.ask_again_where_it_matters(now, settled) {
+                continue;
+            }
+            if settled.is_none() && self.inquiries.iter().all(|it| it.least() <= shared || it.least() == it.most) {
+                process.choices.learn(now, &self.prompt, &self.guess, &self.offers());
+            }
+            return Step::Done(settled.map_or_else(|| self.give_up(), |chosen| Outcome::Chosen(Some(chosen))));
         }
     }
 
-    /// Sends the probes that are due, and leaves out the groups that are late. If any other owes an answer, says until when to wait.
-    fn ask_and_await(&mut self, process: &mut Process, groups: &mut [Group]) -> Option<Option<Time>> {
-        let (now, round_ends, mut wait) = (process.now, self.round_ends(), None);
-        for inquiry in &mut self.inquiries {
-            let Group { masters, is_live, refusal, .. } = &mut groups[inquiry.group];
-            let Stage::Asking { probes, is_hedged } = &mut inquiry.stage else { continue };
-            probes.retain(|&id| masters.owed_probe(id).is_some());
-            let mut hedge_at = probes.first().and_then(|&id| masters.owed_probe(id)?).filter(|_| !*is_hedged);
-            let is_second = hedge_at.take_if(|at| *at <= now).is_some();
-            if probes.is_empty() || is_second {
-                let keys = inquiry
-                    .sample
-                    .iter()
-                    .map(|&at| *self.keys.entry(at).or_insert_with(|| (self.prompt.digest)(at)))
-                    .collect();
-                let id = masters.probe(now, self.terms.id, keys, is_second, &mut process.effects);
+    /// Sends the probes that are due, and says when the next may be.
+    fn send_due(&mut self, process: &mut Process, groups: &mut [Group]) -> Option<Time> {
+        let (now, mut next) = (process.now, None);
+        for Inquiry { group, sample, stage, .. } in &mut self.inquiries {
+            let Group { masters, is_live, refusal, .. } = &mut groups[*group];
+            if !*is_live || refusal.is_some() {
+                *stage = Stage::LeftOut;
+            }
+            let Stage::Asking { probes, .. } = stage else { continue };
+            probes.retain(|&id| masters.probes.slow_at(id).is_some());
+            if probes.iter().all(|&id| masters.probes.slow_at(id) <= Some(now)) {
+                let key = |&at: &usize| *self.keys.entry(at).or_insert_with(|| (self.prompt.digest)(at));
+                let keys = || sample.iter().map(key).collect();
+                let id = masters.probe(now, self.terms.id, (keys, probes), &mut process.effects);
                 probes.extend(id);
-                *is_hedged = is_second;
-                if self.first_answer.is_some() && inquiry.offer.is_none() || is_second {
-                    masters.probe_overtaken(now, id);
-                }
             }
-            // Until some group answers there is nothing to choose from.
-            let until = round_ends.and(earliest([masters.probes_late_at(), round_ends]));
-            if !*is_live || refusal.is_some() || until.is_some_and(|until| until <= now) {
-                inquiry.stage = Stage::LeftOut;
-            } else {
-                wait = Some(earliest([wait.flatten(), until, hedge_at]));
+            if self.first_answer.is_some() {
+                masters.probes.overtaken(now, probes);
             }
+            let slow_at = probes.last().and_then(|&id| masters.probes.slow_at(id));
+            next = earliest([next, slow_at.filter(|&at| at > now)]);
         }
-        wait
+        next
     }
 
-    /// After the first answer, another is worth a wait that depends on how much of the prompt is still missing.
-    fn round_ends(&self) -> Option<Time> {
-        let first = self.first_answer?;
-        if let Some(asked) = self.asked_again {
-            return Some(asked + (first - self.terms.began) + PROBE_PATIENCE);
+    /// Whether a group that has been asked has a slow master, or none.
+    fn is_held_up(&self, now: Time, groups: &[Group]) -> bool {
+        self.inquiries.iter().any(|it| match &it.stage {
+            Stage::Asking { probes, .. } => {
+                probes.first().and_then(|&id| groups[it.group].masters.probes.slow_at(id)) <= Some(now)
+            }
+            _ => false,
+        })
+    }
+
+    fn offers(&self) -> Vec<Offer> {
+        self.inquiries.iter().filter_map(|it| it.offer).collect()
+    }
+
+    /// The choice, if the groups that have yet to answer would hardly change it.
+    fn settled(&self, now: Time, groups: &[Group]) -> Option<Chosen> {
+        let counts = |it: &&Inquiry| it.is_unheard() && !groups[it.group].masters.probes.is_slow(now);
+        let unheard = Vec::from_iter(self.inquiries.iter().filter(counts).map(|it| it.group));
+        self.guess.settle(&self.prompt, &self.offers(), &unheard)
+    }
+
+    /// Says when the next group will be late. Until some group answers, there is nothing to choose from and none is.
+    fn leave_out_the_late(&mut self, now: Time, groups: &[Group], settled: Option<Chosen>) -> Option<Time> {
+        let (first_answer, mut next) = (self.first_answer?, None);
+        let missing = self.prompt.length - self.longest();
+        let worth = match settled {
+            None => (SHORT_WAIT + WAIT_PER_BLOCK * missing.try_into().unwrap_or(u32::MAX)).min(PROBE_PATIENCE),
+            // A second answer may show that what the first group has is only a prefix that all share.
+            Some(_) if missing > 0 && self.offers().len() == 1 => LEAST_PATIENCE,
+            Some(_) => Duration::ZERO,
+        };
+        for inquiry in &mut self.inquiries {
+            let Stage::Asking { since, .. } = inquiry.stage else { continue };
+            let since = since.max(first_answer);
+            let worth = if inquiry.offer.is_some() { first_answer - self.terms.began + SHORT_WAIT } else { worth };
+            let late_at = earliest([Some(since + worth), groups[inquiry.group].masters.probes.late_at(since)]);
+            if late_at > Some(now) {
+                next = earliest([next, late_at]);
+            } else if settled.is_some() && inquiry.offer.is_none() {
+                inquiry.stage = Stage::Unasked;
+            } else {
+                inquiry.stage = Stage::LeftOut;
+            }
         }
-        let missing = (self.prompt.length - self.longest()) as f64 / self.prompt.length.max(1) as f64;
-        Some(first + PROBE_PATIENCE.mul_f64((2.0 * missing).min(1.0)).max(LEAST_PATIENCE))
+        next
     }
 
     fn longest(&self) -> usize {
         self.inquiries.iter().map(Inquiry::least).max().unwrap_or(0)
     }
 
+    /// Returns whether any group is wanted.
+    fn ask(&mut self, now: Time, is_wanted: impl Fn(&Inquiry) -> bool) -> bool {
+        let wanted = self.inquiries.iter_mut().filter(|it| is_wanted(it));
+        wanted.map(|it| it.ask(now, self.guess.shared)).count() > 0
+    }
+
     /// First the groups that may hold most, and then the one that would be the target if it held all that it may.
     /// Returns whether there is any.
-    fn ask_again_where_it_matters(&mut self) -> bool {
+    fn ask_again_where_it_matters(&mut self, now: Time, settled: Option<Chosen>) -> bool {
         let longest = self.longest();
-        let may_lead = |it: &Inquiry| it.is_inexact() && it.most >= longest;
-        let target = (!self.inquiries.iter().any(may_lead))
-            .then(|| self.chosen(|it| if it.is_inexact() { it.most } else { it.least() }).target);
-        let mut asks = false;
-        for inquiry in
-            self.inquiries.iter_mut().filter(|it| may_lead(it) || it.is_inexact() && target == Some(it.group))
-        {
-            inquiry.ask();
-            asks = true;
+        self.ask(now, |it| it.is_inexact() && it.most >= longest) || {
+            let at_most = |it: &Inquiry| if it.is_inexact() { it.most } else { it.least() };
+            let target = settled.unwrap_or_else(|| self.chosen(at_most)).target;
+            self.ask(now, |it| it.is_inexact() && it.group == target)
         }
-        asks
     }
 
     fn chosen(&self, held: impl Fn(&Inquiry) -> usize) -> Chosen {
@@ -206,8 +258,8 @@ impl Search {
 
     /// Chooses by what is known so far.
     pub fn give_up(&self) -> Outcome {
-        let left_out = self.inquiries.iter().filter(|inquiry| inquiry.offer.is_none()).count();
-        metrics::counter!("kvkeep_client_groups_left_out_total").increment(left_out as u64);
+        let left_out = self.inquiries.iter().filter(|it| it.offer.is_none() && !matches!(it.stage, Stage::Unasked));
+        metrics::counter!("kvkeep_client_groups_left_out_total").increment(left_out.count() as u64);
         Outcome::Chosen((!self.inquiries.is_empty()).then(|| self.chosen(Inquiry::least)))
     }
 }

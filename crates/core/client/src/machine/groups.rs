@@ -3,14 +3,14 @@
 use kvkeep_protocol::{
     Address, ConnectionId, NamespaceId, Time,
     control::{Announce, FromMaster},
-    objects::{Reply, Request},
+    objects::{Probed, Reply, Request},
 };
 
 use super::{
     Active, Machine,
     work::{Stop, Work},
 };
-use crate::{CallError, CallId, Cause, Effect, group::Group};
+use crate::{CallError, CallId, Cause, Effect, choice::Offer, group::Group};
 
 impl Machine {
     /// Says of each line of the settings whether its group is live, which means neither pending nor retired.
@@ -112,6 +112,12 @@ impl Machine {
             FromMaster::Reply(_, Reply::Away(disks)) => self.process.transfers.nodes.stop_trying(&disks),
             FromMaster::Reply(_, Reply::Calm) => group.masters.calmed(),
             FromMaster::Reply(sending, reply) => {
+                if let Reply::Probed(Probed { capacity, recent_writes, .. }) = reply {
+                    let preference = group.preference(now);
+                    self.process
+                        .choices
+                        .heard(now, Offer { group: number, held: 0, capacity, recent_writes, preference });
+                }
                 let Some(answered) = group.masters.replied(now, connection, sending, reply) else { return };
                 let call = answered.call;
                 if call == crate::renewals::NO_CALL {

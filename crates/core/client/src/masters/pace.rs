@@ -90,7 +90,7 @@ impl Pace {
     }
 
     /// What an answer may take with no queue on its way.
-    fn distance(self) -> Duration {
+    pub fn distance(self) -> Duration {
         2 * self.quickest.unwrap_or_default()
     }
 

@@ -1,97 +1,120 @@
 //! Gets each probe answered by one of a group's masters, and knows whether the group is worth waiting for.
 //!
-//! Lateness is counted from another group's answer to the same prompt. So a client that was paused, or is far from all the
-//! groups, blames none. A group that is late is still sent probes, but is hardly awaited until one is answered in time.
+//! A master that is slow with a probe is passed over while another is not. A group is silent once each of its masters has long owed
+//! an answer, and no choice waits for it then. That time is counted from another group's answer to the same prompt. So a client
+//! that was paused, or is far from all the groups, blames none.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kvkeep_protocol::{ConnectionId, RequestId, Time};
+use kvkeep_protocol::{ConnectionId, KeyDigest, RequestId, Time, control::ToMaster, objects::Request};
 
-use crate::CallId;
+use crate::{CallId, Effect, timing::earliest};
 
-/// Half of what a load has to spare. A client waits this long once, when a group stops answering.
-pub(crate) const PATIENCE: Duration = Duration::from_millis(50);
-/// A wait that no load notices. A late group gets this much if it is asked through a master that owes nothing.
+/// A client waits this long once, when a whole group stops answering. A busy host pauses a master for less, and a group that is
+/// left out may cost a prompt's whole recompute.
+pub(crate) const PATIENCE: Duration = Duration::from_millis(300);
+/// A wait that no load notices.
 pub(crate) const LEAST_PATIENCE: Duration = Duration::from_millis(3);
-/// After this long another master is asked too, so that one frozen master does not leave its group out.
+/// After this long, and the time for the distance, another master is asked too.
 const MASTER_PATIENCE: Duration = Duration::from_millis(20);
 /// For one master. This bounds what a client remembers while no group answers.
 const MAX_OWED: usize = 1024;
 
 #[derive(Default)]
-pub(super) struct Probes {
+pub(crate) struct Probes {
+    /// Those that take probes, in order of preference.
+    pub(super) masters: Vec<ConnectionId>,
+    /// What an answer may take with no queue on its way.
+    pub(super) distance: Duration,
     /// A master answers every probe, so each stays until it has, even if its call has ended.
     owed: BTreeMap<ConnectionId, BTreeMap<RequestId, Sent>>,
-    /// When the group is late, unless it answers first.
-    late_at: Option<Time>,
-    /// It was late, and has yet to answer in time.
+    /// When the group counts as silent while it has no master. One that has yet to answer may be a handshake behind the others.
+    absent_at: Option<Time>,
+    /// It was silent, and has yet to answer in time.
     is_on_trial: bool,
-    has_answered: bool,
 }
 
 struct Sent {
     call: CallId,
+    slow_at: Time,
     /// When another group answered.
     overtaken: Option<Time>,
 }
 
 impl Probes {
-    /// Picks one of these masters, the earlier the better, and returns it. A second probe for a call needs one that is not slow.
-    pub fn send(
+    /// Returns whether a master could be asked. The call's `earlier` probes are unanswered, and another needs a master that is not slow.
+    pub(super) fn send(
         &mut self,
         now: Time,
         (id, call): (RequestId, CallId),
-        masters: &[ConnectionId],
-        is_second: bool,
-    ) -> Option<ConnectionId> {
-        let within = |patience| masters.iter().copied().find(|&master| !self.is_behind(master, now, patience));
-        let Some(master) = within(MASTER_PATIENCE).or_else(|| within(PATIENCE).filter(|_| !is_second)) else {
-            // A group that has yet to answer may only be a handshake behind the others.
-            if self.has_answered && !is_second {
-                self.late_at = Some(now);
-            }
-            return None;
-        };
-        let owed = self.owed.entry(master).or_default();
-        self.is_on_trial |= self.late_at.take_if(|at| *at <= now && owed.is_empty()).is_some();
-        owed.insert(id, Sent { call, overtaken: None });
-        Some(master)
+        (keys, earlier): (impl FnOnce() -> Vec<KeyDigest>, &[RequestId]),
+        out: &mut Vec<Effect>,
+    ) -> bool {
+        let masters = || self.masters.iter().copied().filter(|&master| self.owed_by(master).len() < MAX_OWED);
+        let may_answer = |&master: &_| earlier.is_empty() && self.master_silent_at(master).is_none_or(|at| now < at);
+        let master = masters().find(|&master| !self.is_master_slow(master, now));
+        let Some(master) = master.or_else(|| masters().find(may_answer)) else { return false };
+        let slow_at = now + MASTER_PATIENCE + self.distance;
+        self.owed.entry(master).or_default().insert(id, Sent { call, slow_at, overtaken: None });
+        out.push(Effect::Send(master, ToMaster::Request(id, Request::Probe(keys()))));
+        true
     }
 
-    fn is_behind(&self, master: ConnectionId, now: Time, patience: Duration) -> bool {
-        let Some(owed) = self.owed.get(&master) else { return false };
-        owed.len() >= MAX_OWED || owed.values().find_map(|sent| sent.overtaken).is_some_and(|at| at + patience <= now)
+    /// Oldest first.
+    fn owed_by(&self, master: ConnectionId) -> impl ExactSizeIterator<Item = &Sent> {
+        self.owed.get(&master).map(BTreeMap::values).unwrap_or_default()
     }
 
-    /// `None` once it is answered, or its connection has closed. Otherwise, when to ask a second master, if that is known.
-    pub fn owed(&self, id: RequestId) -> Option<Option<Time>> {
-        let sent = self.owed.values().find_map(|owed| owed.get(&id))?;
-        Some(sent.overtaken.map(|at| at + MASTER_PATIENCE))
+    fn is_master_slow(&self, master: ConnectionId, now: Time) -> bool {
+        self.owed_by(master).next().is_some_and(|oldest| oldest.slow_at <= now)
     }
 
-    /// Another group has answered for the same prompt. Without `id`, this one could not be asked.
-    pub fn overtaken(&mut self, now: Time, id: Option<RequestId>) {
-        if let Some(sent) = id.and_then(|id| self.owed.values_mut().find_map(|owed| owed.get_mut(&id))) {
-            sent.overtaken.get_or_insert(now);
+    fn master_silent_at(&self, master: ConnectionId) -> Option<Time> {
+        self.owed_by(master).find_map(|sent| sent.overtaken).map(|at| at + PATIENCE)
+    }
+
+    /// Whether it has no master that is likely to answer soon.
+    pub fn is_slow(&self, now: Time) -> bool {
+        match &self.masters[..] {
+            [] => self.absent_at.is_some_and(|at| at <= now),
+            masters => masters.iter().all(|&master| self.is_master_slow(master, now)),
         }
-        self.late_at.get_or_insert(now + if self.is_on_trial { LEAST_PATIENCE } else { PATIENCE });
     }
 
-    pub fn late_at(&self) -> Option<Time> {
-        self.late_at
+    /// When to ask another master. `None` once the probe is answered, or its connection has closed.
+    pub fn slow_at(&self, id: RequestId) -> Option<Time> {
+        self.owed.values().find_map(|owed| owed.get(&id)).map(|sent| sent.slow_at)
+    }
+
+    /// Another group has answered for the prompt that these probes are of.
+    pub fn overtaken(&mut self, now: Time, ids: &[RequestId]) {
+        self.absent_at.get_or_insert(now + PATIENCE);
+        for owed in self.owed.values_mut() {
+            for id in ids {
+                owed.get_mut(id).map(|sent| sent.overtaken.get_or_insert(now));
+            }
+        }
+    }
+
+    fn silent_at(&self) -> Option<Time> {
+        let each = self.masters.iter().map(|&master| self.master_silent_at(master)).collect::<Option<Vec<_>>>()?;
+        each.into_iter().max().or(self.absent_at)
+    }
+
+    /// From when a choice that has had another group to choose `since` then no longer waits for this one.
+    pub fn late_at(&self, since: Time) -> Option<Time> {
+        earliest([self.silent_at(), self.is_on_trial.then_some(since + LEAST_PATIENCE)])
     }
 
     /// Gives the call, if `id` is a probe's.
-    pub fn replied(&mut self, now: Time, from: ConnectionId, id: RequestId) -> Option<CallId> {
-        let sent = self.owed.get_mut(&from)?.remove(&id)?;
-        self.has_answered = true;
-        if sent.overtaken.is_none_or(|at| now < at + PATIENCE) {
-            (self.late_at, self.is_on_trial) = (None, false);
-        }
-        Some(sent.call)
+    pub(super) fn replied(&mut self, now: Time, from: ConnectionId, id: RequestId) -> Option<CallId> {
+        let is_late = self.owed.get(&from)?.get(&id)?.overtaken.is_some_and(|at| at + PATIENCE <= now);
+        self.is_on_trial = is_late && (self.is_on_trial || self.is_slow(now));
+        self.absent_at = Some(Time::default());
+        self.owed.get_mut(&from)?.remove(&id).map(|sent| sent.call)
     }
 
-    pub fn closed(&mut self, master: ConnectionId) {
+    pub(super) fn closed(&mut self, master: ConnectionId) {
         self.owed.remove(&master);
     }
 }

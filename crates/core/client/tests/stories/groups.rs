@@ -15,7 +15,7 @@ use crate::stage::*;
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Group `g` has connections `10 g` to `10 g + 2`, of which the first leads.
-fn with_groups(count: u64) -> Stage {
+pub fn with_groups(count: u64) -> Stage {
     let mut stage = Stage::new();
     stage.machine.set_groups(stage.now, vec![true; count as usize]);
     (10..10 * count).filter(|link| link % 10 < 3).for_each(|link| connect(&mut stage, link));
@@ -71,7 +71,7 @@ fn offer(group: usize, held: usize, capacity: u64, recent_writes: u64) -> Offer 
     Offer { group, held, capacity, recent_writes, preference: Preference::Plain }
 }
 
-fn chosen(stage: &Stage, call: CallId) -> Option<Chosen> {
+pub fn chosen(stage: &Stage, call: CallId) -> Option<Chosen> {
     let Ok(Outcome::Chosen(chosen)) = stage.result(call)? else { panic!("{:?}", stage.result(call)) };
     *chosen
 }
@@ -171,16 +171,18 @@ fn a_purge_names_its_groups_cluster() {
 
 #[test]
 fn a_few_keys_give_the_choice_that_the_whole_prompt_would() {
-    let mut stage = with_groups(3);
     let mut moved = 0;
     for length in [0, 1, 40, 64, 65, 300, 1100, 8000] {
         let lengths = [0, 1, length / 20, length / 3, length * 9 / 10, length - length.min(24), length];
         for held in lengths.iter().flat_map(|&a| lengths.iter().map(move |&b| [a, b, a / 2].map(|it| it.min(length)))) {
+            let mut stage = with_groups(3);
             let call = stage.start(Call::Choose(keys(length).into()));
             let heard = answer_probes(&mut stage, &held.map(Some));
             assert!(heard.iter().all(|it| it.len() <= 4 && it.iter().all(|&keys| keys <= MAX_PROBED_KEYS)));
             let offer = |(group, &held)| offer(group, held, 1 << 30, 1 << 20);
-            let exact = choose(&keys(length).into(), &Vec::from_iter(held.iter().enumerate().map(offer)));
+            // The first group to answer that it has the whole prompt ends the choice.
+            let answers = held.iter().position(|&held| held == length).map_or(3, |first| first + 1);
+            let exact = choose(&keys(length).into(), &Vec::from_iter(held[..answers].iter().enumerate().map(offer)));
             assert_eq!(chosen(&stage, call), Some(exact), "{length} keys, of which the groups hold {held:?}");
             moved += usize::from(exact.source != exact.target);
         }
@@ -196,12 +198,15 @@ fn with_one_group_no_master_is_asked() {
 }
 
 #[test]
-fn a_conversations_next_turn_costs_each_group_one_probe() {
+fn a_conversations_next_turn_costs_a_group_at_most_one_probe_once_its_system_prompt_is_known() {
     let mut stage = with_groups(3);
-    let call = stage.start(Call::Choose(keys(1100).into()));
-    let heard = answer_probes(&mut stage, &[Some(50), Some(1076), Some(50)]);
-    assert_eq!(heard, [[52]; 3]);
-    assert_eq!(chosen(&stage, call), Some(Chosen { source: 1, matched: 1076, target: 1, held: 1076 }));
+    for is_known in [false, true] {
+        let call = stage.start(Call::Choose(keys(1100).into()));
+        let heard = answer_probes(&mut stage, &[Some(50), Some(1076), Some(50)]);
+        assert!(heard[1].len() == 1 && heard.iter().all(|it| it.len() <= 1 || !is_known), "{heard:?}");
+        assert!(heard.iter().flatten().all(|&keys| keys <= 54), "{heard:?}");
+        assert_eq!(chosen(&stage, call), Some(Chosen { source: 1, matched: 1076, target: 1, held: 1076 }));
+    }
 }
 
 #[test]
@@ -216,15 +221,16 @@ fn a_frozen_group_is_awaited_once_and_is_back_when_it_answers_in_time() {
         }
         (chosen(stage, call).unwrap().source, (stage.now - began).as_millis())
     };
+    assert_eq!(choose(&mut stage, &[Some(0), Some(98)]), (1, 0));
     // Little could be gained by waiting for the first of these.
     assert_eq!(choose(&mut stage, &[None, Some(98)]), (1, 3));
-    assert_eq!(choose(&mut stage, &[None, Some(10)]), (1, 47));
+    assert_eq!(choose(&mut stage, &[None, Some(10)]), (1, 300));
     let mut waited = 0;
     for _ in 0..1000 {
         waited += choose(&mut stage, &[None, Some(10)]).1;
         stage.wait_ms(10);
     }
-    assert_eq!(waited, 3, "the master that had not been asked gets one short trial");
+    assert_eq!(waited, 40, "the master that was asked last gets the rest of its time");
     assert!(stage.sent.len() < 20, "a late master is sent nothing more");
     answer_probes(&mut stage, &[Some(90), None]);
     let call = stage.start(Call::Choose(keys(100).into()));
@@ -261,10 +267,10 @@ fn a_group_that_stays_slow_delays_one_choice_much() {
     let mut stage = with_groups(2);
     let (mut owed, mut waits) = (Vec::<(Time, Sent)>::new(), Vec::new());
     let mut calls = Vec::new();
-    for millisecond in 0..20_000 {
-        calls.extend((millisecond % 170 == 0).then(|| (stage.start(Call::Choose(keys(60).into())), millisecond)));
+    for millisecond in 0..60_000 {
+        calls.extend((millisecond % 470 == 0).then(|| (stage.start(Call::Choose(keys(60).into())), millisecond)));
         answer_probes(&mut stage, &[None, Some(10)]);
-        owed.extend(stage.sent.drain(..).map(|sent| (stage.now + Duration::from_millis(80), sent)));
+        owed.extend(stage.sent.drain(..).map(|sent| (stage.now + Duration::from_millis(400), sent)));
         for (_, sent) in Vec::from_iter(owed.extract_if(.., |(due, _)| *due <= stage.now)) {
             stage.reply(&sent, Reply::Probed(Probed::default()));
         }
@@ -273,7 +279,7 @@ fn a_group_that_stays_slow_delays_one_choice_much() {
         );
         stage.wait_ms(1);
     }
-    assert!(waits.len() > 100 && waits[0] == 50 && waits[1..].iter().all(|&wait| wait <= 3), "{waits:?}");
+    assert!(waits.len() > 100 && waits[0] == 300 && waits[1..].iter().all(|&wait| wait <= 3), "{waits:?}");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Each test plays the masters and nodes by hand, and checks what the client does next.
 
+mod conversations;
 mod groups;
 mod keeps;
 mod lanes;
