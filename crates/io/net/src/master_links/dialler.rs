@@ -281,6 +281,14 @@ impl Dialler {
             }
             Err(error) => {
                 tracing::trace!(master = %address, %error, "could not reach a master");
+                // A master that has just gone is not back at once. Thousands of workers would dial it while the others elect.
+                let state = self.state.borrow();
+                if matches!(self.endpoint.role(), Role::Tenant(_))
+                    && state.binding.word(address) == Word::Awaited
+                    && !state.open.is_empty()
+                {
+                    *backoff = MAX_BACKOFF.max(*backoff);
+                }
                 Word::Nothing
             }
         };

@@ -125,6 +125,22 @@ async fn masters_are_learned_redialled_and_forgotten() {
 }
 
 #[tokio::test]
+async fn a_worker_that_has_another_master_dials_a_dead_one_once_and_then_waits() {
+    let [first, second] = [(); 2].map(|()| Master::new(&Security::default()));
+    let (_links, _events) = start(plain(Role::Tenant("tenant".into())), &first.address);
+    let link = first.accept().await.unwrap();
+    first.announce(&link, 1, &[&first, &second]);
+    let dying = second.accept().await.unwrap();
+    second.announce(&dying, 1, &[&first, &second]);
+    dying.sender.flushed().await;
+    drop(dying);
+    let (redial, failed) = (second.listener.accept().await.unwrap(), std::time::Instant::now());
+    drop(redial);
+    second.accept().await.unwrap();
+    assert!(failed.elapsed() >= Duration::from_millis(125), "{:?}", failed.elapsed());
+}
+
+#[tokio::test]
 async fn a_black_holed_link_is_redialled_and_a_quiet_one_is_kept() {
     let [quiet, lost] = [(); 2].map(|()| Master::new(&Security::default()));
     let (_links, mut events) = start(plain(Role::Node), &quiet.address);
