@@ -4,7 +4,7 @@
 //! incomplete, and every step here can be repeated. A group is logged before workers may use it, and is logged as retired only
 //! after they have been told to leave it.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use kvkeep_protocol::{
@@ -19,6 +19,9 @@ use crate::{
     operator::{Operator, OperatorArgs, Reach},
     output::{self, size},
 };
+
+/// How long a retired group gets to say what it still keeps. It may have been stopped long ago.
+const LAST_LOOK: Duration = Duration::from_secs(3);
 
 #[derive(clap::Subcommand)]
 pub enum Change {
@@ -72,13 +75,16 @@ fn retire(RetireArgs { operator, number, cluster_file, config_map, force }: Reti
     if !force || staying.members.is_empty() {
         staying.require_answers()?;
     }
+    let kept = |timeout| -> anyhow::Result<u64> {
+        let status = Operator { timeout, ..reach.open(&list, number)? }.status()?;
+        Ok(status.tenants.iter().map(|tenant| tenant.pinned).sum())
+    };
     if line.is_live() && !force {
-        let status = reach.open(&list, number)?.status().context("to retire it unheard, add --force")?;
-        let pinned: u64 = status.tenants.iter().map(|tenant| tenant.pinned).sum();
+        let bytes = kept(reach.timeout).context("to retire it unheard, add --force")?;
         ensure!(
-            pinned == 0,
+            bytes == 0,
             "group {number} holds {} of kept or pinned objects, so nothing was changed. To lose them, add --force",
-            size(pinned)
+            size(bytes)
         );
     }
     Groups::check_agreement(&list, &staying.statuses(), line)?;
@@ -89,9 +95,18 @@ fn retire(RetireArgs { operator, number, cluster_file, config_map, force }: Reti
     let quotas = staying.quotas();
     staying.bring_in_step(&quotas)?;
     staying.note_silent();
+    // A worker may still be given a keep there, until it has read the file.
+    match kept(reach.timeout.min(LAST_LOOK)) {
+        Ok(0) => {}
+        Ok(bytes) => output::note(format_args!(
+            "Group {number} holds {} of kept or pinned objects, which workers with the new file can't read.",
+            size(bytes)
+        )),
+        Err(_) => output::note(format_args!("Group {number} does not answer. Whatever it kept or pinned is lost.")),
+    }
     Ok(output::line(format_args!(
-        "group {number} is retired. Once every worker has the new file, stop its masters and nodes, and delete their \
-         folders and disks, which no purge reaches any more"
+        "group {number} is retired. Once every worker has the new file, run this again to see whether it keeps anything. \
+         Then stop its masters and nodes, and delete their folders and disks, which no purge reaches any more"
     ))?)
 }
 
