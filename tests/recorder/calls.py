@@ -101,7 +101,7 @@ def begin_put(names, timeout, kind, pin, keep=None, head=(), copies=None):
         versions,
         options["pin"],
         keep,
-        head if keep or pin else [],
+        head if keep or pin else head[-1:],
         options["copies"],
     )
     return call, bodies, options

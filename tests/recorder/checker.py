@@ -13,10 +13,11 @@ from values import PIECE, family, is_piece_of, tenant_of
 
 INF = math.inf
 #: `kind` is put, save, remove, purge, or a read. `second` is when the read of a held location began.
+#: `parent` names the block before one that a save offered.
 Op = collections.namedtuple(
     "Op",
-    "kind who start end status version timeout note complaint second pin keep copies",
-    defaults=(None, 1.0, None, None, None, False, None, None),
+    "kind who start end status version timeout note complaint second pin keep copies parent",
+    defaults=(None, 1.0, None, None, None, False, None, None, None),
 )
 Record = collections.namedtuple("Record", "keys calls stalls troubles counts")
 #: With several groups, a remove has an op for each. One that was `REMOVED` is `CLEARED` in all that its worker listed, since only
@@ -111,8 +112,9 @@ def read_record(folder, facts):
                     pin=pin,
                     keep=keep,
                     copies=copies,
+                    parent=parent if kind == "save" else None,
                 )
-                for version, status in zip(versions, statuses)
+                for version, status, parent in zip(versions, statuses, (head[-1:] or [None]) + names)
             ]
             record.calls.append((names, ops))
             # A keep or a pin also covers the blocks before it, whatever the call said of those.
@@ -533,6 +535,12 @@ def is_replaced(op):
     return op.note is not None and "another value during the read" in op.note
 
 
+def may_be_removed(ops, during):
+    """Whether a remove among a key's `ops` may be the last thing that happened to it, at some time in another op."""
+    stored = max((it.start for it in ops if it.status in ("SAVED", "EXISTS") and it.end < during.start), default=-INF)
+    return any(it.kind == "remove" and it.start < during.end and it.end > stored for it in ops)
+
+
 def check_calls(record, world, checked):
     """Yields (rule, name, op, evidence) for the rules that are about one call."""
     facts, mode = world.facts, world.mode
@@ -581,7 +589,10 @@ def check_calls(record, world, checked):
                 yield "saved after declined", names[0], op, statuses
         if op.kind in PUTS and not op.keep and op.timeout >= PATIENT and not is_slow and within(facts["calm"], op):
             checked["needless declined"] += 1
-            is_cut = world.may_evict(tenant_of(names[0])) and any("block before it" in str(it.note) for it in ops)
+            first = next((it for it in ops if it.status == "DECLINED"), op)
+            is_cut = "block before it" in str(first.note) and (
+                world.may_evict(tenant_of(names[0])) or may_be_removed(record.keys.get(first.parent, ()), first)
+            )
             if "DECLINED" in statuses and not is_cut and "/greedy" not in names[0]:  # B760
                 yield "needless declined", names[0], ops[statuses.index("DECLINED")], statuses
         if (

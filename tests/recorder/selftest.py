@@ -43,6 +43,7 @@ def run():
     )
     hit, miss = lambda t, v, **more: op("get", t, "HIT", v, **more), lambda t, kind="get": op(kind, t, "MISS")
     remove = lambda t, status="REMOVED": op("remove", t, status, note="x" if status == "UNAVAILABLE" else None)
+    orphan = lambda t: op("save", t, "DECLINED", 9, note="the block before it", parent="keep/chain/0")
     down = lambda t, **more: op("get", t, "UNAVAILABLE", note="x", **more)
     fault = lambda kind, role, **more: {
         "faults": [dict(kind=kind, role=role, start=3, end=9, alone=True, victims=["n1"], **more)]
@@ -151,6 +152,9 @@ def run():
         ("needless declined", "keep/chain", [put(4, 1, "DECLINED")], calm),
         ("needless declined", "keep/chain", [put(4, 1, "DECLINED", note="the block before it")], calm),
         (None, "churn/chain", [put(4, 1, "DECLINED", note="the block before it")], calm),
+        (None, "keep/chain", base + [remove(4), orphan(6)], calm),
+        ("needless declined", "keep/chain", base + [orphan(4), remove(6)], calm),
+        ("needless declined", "keep/chain", base + [remove(4), put(5.1, 2, takes=0.5), orphan(6)], calm),
         ("unavailable in calm", "keep/hot", base + [down(4)], calm),
         ("unavailable in one fault", "keep/two", base + [down(4)], fault("kill", "node")),
         ("unavailable at the end", "keep/hot", base + [down(4, who="sweep#2")], {}),
