@@ -216,7 +216,11 @@ fn a_quota_stays_whole_as_groups_are_added_retired_and_replaced() -> Result<()> 
     cache.run(&["groups", "retire", "0"]).fails(1, "first group can't be retired");
     cache.run(&["groups", "retire", "1"]).fails(1, "kept or pinned");
     let (live, location) = (cache.list(), worker.in_group(1).put("key", b"old").and(worker.in_group(1).locate("key"))?);
-    cache.run(&["groups", "retire", "1", "--force"]).succeeds();
+    for flags in [&["--force"][..], &[]] {
+        let retired = cache.run(&[&["groups", "retire", "1"], flags].concat());
+        assert!(retired.error.contains("of kept or pinned objects"), "{}", retired.error);
+        retired.succeeds();
+    }
     is_divided(&cache, &[1, 3]);
     run_with(&live.to_string(), &["purge", TENANT]).fails(1, "was retired");
     cache.init(1, &["--group", "1"]).fails(1, "can return only empty");
@@ -240,6 +244,75 @@ fn a_quota_stays_whole_as_groups_are_added_retired_and_replaced() -> Result<()> 
     assert_eq!(cache.shares(), [None; 3]);
     let saved = load.end()?;
     assert_eq!(saved.hits(&cache.client(0)?)?, saved);
+    Ok(())
+}
+
+/// Kills a command at once when it has got so far, or has ended.
+fn kill_once(arguments: &[&str], mut has_got_far: impl FnMut() -> bool) -> Result<()> {
+    let mut child = command([arguments, &["--timeout", "60s"]].concat()).spawn()?;
+    while !has_got_far() && child.try_wait()?.is_none() {}
+    child.kill()?;
+    Ok(child.wait().map(drop)?)
+}
+
+#[test]
+fn a_command_that_is_killed_midway_lets_no_purge_miss_a_group_and_is_finished_by_its_rerun() -> Result<()> {
+    const QUOTA: u64 = 60_000_000;
+    let mut cache = Cache::new(2)?;
+    // Each takes a round of every group's log, so there is time to kill a command among them.
+    let tenants = Vec::from_iter((0..40).map(|number| TenantId::of(&format!("tenant-{number}"))));
+    for (group, &tenant) in cache.groups.iter().flat_map(|group| tenants.iter().map(move |tenant| (group, tenant))) {
+        let (share, whole) = (Some(QUOTA / 2), Some(QUOTA));
+        group.admin()?.request(AdminRequest::ShareQuota { tenant, share, whole }, PATIENCE)?;
+    }
+    let shares_in = |cache: &Cache, group: usize| {
+        Vec::from_iter(cache.groups[group].status().unwrap().tenants.iter().filter_map(|it| it.quota))
+    };
+    let is_whole = |cache: &Cache, groups: &[usize]| {
+        let shares = Vec::from_iter(groups.iter().map(|&group| shares_in(cache, group)));
+        assert!(shares.iter().all(|it| it.len() == tenants.len()), "{shares:?}");
+        assert!(shares.concat().iter().all(|it| it.abs_diff(QUOTA / groups.len() as u64) < 1000), "{shares:?}");
+        assert_eq!(shares.concat().iter().sum::<u64>(), QUOTA * tenants.len() as u64);
+        assert!(!cache.problems().iter().any(|kind| kind.starts_with("group_") || kind.starts_with("quota_")));
+    };
+    // A purge may be refused, but one that succeeds leaves nothing that a worker with this file can read.
+    let purges_all_or_nothing = |cache: &Cache| -> Result<()> {
+        let live = Vec::from_iter((0..cache.list().lines().len()).filter(|&it| cache.list().line(it).is_live()));
+        let clients = live.iter().map(|&group| cache.client(group)).collect::<Result<Vec<_>>>()?;
+        clients.iter().try_for_each(|client| client.put("key", b"value").map(drop))?;
+        let is_purged = cache.run(&["purge", TENANT]).code == Some(0);
+        clients.iter().for_each(|client| assert_eq!(client.get("key").unwrap().is_none(), is_purged));
+        Ok(())
+    };
+
+    cache.start(Cluster::plan(Spec { disk_size: DISK, ..as_shipped(1, 3) })?)?;
+    let (masters, file) = (cache.groups[2].masters[0].address.as_str(), cache.file.to_str().unwrap());
+    let add = ["init", "--masters", masters, "--cluster-file", file, "--add-group"];
+    kill_once(&add, || cache.list().lines().len() == 3)?;
+    purges_all_or_nothing(&cache)?;
+    kill_once(&add, || shares_in(&cache, 0).iter().any(|&share| share != QUOTA / 2))?;
+    purges_all_or_nothing(&cache)?;
+    cache.init(2, &["--add-group"]).succeeds();
+    is_whole(&cache, &[0, 1, 2]);
+
+    let before = shares_in(&cache, 0);
+    kill_once(&["quota", "tenant-7", "90MB", "--masters", file], || shares_in(&cache, 0) != before)?;
+    // That is seldom between its two requests, so this leaves what such a kill would.
+    for (share, whole) in [(Some(QUOTA), Some(3 * QUOTA)), (None, None)] {
+        cache.groups[0].admin()?.request(AdminRequest::ShareQuota { tenant: tenants[7], share, whole }, PATIENCE)?;
+        assert!(cache.problems().contains(&"quota_uneven".into()), "{whole:?}");
+        cache.run(&["quota", "tenant-7", "60MB"]).succeeds();
+        is_whole(&cache, &[0, 1, 2]);
+    }
+
+    let retire = ["groups", "retire", "1", "--masters", file];
+    kill_once(&retire, || cache.list().line(1).is_retired)?;
+    purges_all_or_nothing(&cache)?;
+    kill_once(&retire, || shares_in(&cache, 0) != before)?;
+    purges_all_or_nothing(&cache)?;
+    cache.run(&retire[..3]).succeeds();
+    is_whole(&cache, &[0, 2]);
+    cache.run(&["purge", TENANT]).succeeds();
     Ok(())
 }
 

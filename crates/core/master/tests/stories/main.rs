@@ -9,6 +9,7 @@ mod eviction;
 mod extras;
 mod fair_turns;
 mod group;
+mod groups;
 mod health;
 mod keeps;
 mod key_spaces;
