@@ -12,7 +12,7 @@ const HELP: [Option<&str>; 9] = [
     Some("had been declined. A larger write budget, or more nodes, would let them be saved"),
     Some("are on disks that do not serve. Bring those back"),
     None,
-    Some("had expired. A longer `ttl` would keep them"),
+    Some("had expired. A longer `ttl`, or `renew_ttl`, would keep them"),
     Some("were lost with a disk. More `copies` would keep them"),
     Some("were found, and not loaded in time. See what is full, and which clients are late"),
     Some("were asked for while no master answered. Look at the masters"),
