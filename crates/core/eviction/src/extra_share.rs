@@ -48,9 +48,11 @@ impl ExtraShare {
     /// A part of the space, from 0 to a fifth. One sampled block stands for `weight` blocks.
     pub fn get(&self, weight: u64) -> f64 {
         let mut left = self.hits * MOST_LOST - DOUBT * weight as f64;
-        // A step is known only once evicted blocks have been that far back for a while.
-        let known = self.lost.iter().take((self.turnover * 100.0 / 2.0) as usize);
-        let steps = known.take_while(|&lost| (left -= lost, left >= 0.0).1).count() as f64;
+        // A step is known only once evicted blocks have been that far back for a while. Until then one more miss is assumed, so
+        // a cache that is read often keeps its extras as it first fills, and finds out what they cost.
+        let known = (self.turnover * 100.0 / 2.0) as usize;
+        let costs = self.lost.iter().enumerate().map(|(step, lost)| lost + f64::from(step >= known) * weight as f64);
+        let steps = costs.take_while(|cost| (left -= cost, left >= 0.0).1).count() as f64;
         steps / (100.0 + steps)
     }
 }
@@ -72,7 +74,9 @@ mod tests {
     #[test]
     fn the_share_follows_what_the_space_would_hit() {
         let mut share = ExtraShare::default();
-        assert_eq!(run(&mut share, 1, 0), 0.0, "nothing is known yet");
+        share.hit(300);
+        assert_eq!(share.get(1), 0.0, "nothing is known yet");
+        assert_eq!(run(&mut share, 1, 0), 0.2, "many hits, and no miss so far");
         assert_eq!(run(&mut share, 100, 10), 0.2);
         assert_eq!(run(&mut share, 200, 1000), 0.0);
         assert!((0.06..0.07).contains(&run(&mut share, 300, 100)));

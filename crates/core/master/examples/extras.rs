@@ -23,6 +23,8 @@ struct Counts {
     hits: usize,
     /// The hits that a lost disk would cost, summed over the disks.
     exposed: usize,
+    /// Those from a prefix's first block with one copy on, which the loss of its rack would cost.
+    exposed_to_rack: usize,
 }
 
 fn key(block: u64) -> KeyDigest {
@@ -38,6 +40,7 @@ fn load(stage: &mut Stage, chain: &[u64], counts: &mut Counts) -> usize {
     let gap = |disk: u128| hits.iter().position(|it| it.copies.iter().all(|copy| copy.namespace == disk.into()));
     counts.hits += hits.len();
     counts.exposed += (0..DISKS).filter_map(gap).map(|gap| hits.len() - gap).sum::<usize>();
+    counts.exposed_to_rack += hits.iter().skip_while(|it| it.copies.len() > 1).count();
     hits.len()
 }
 
@@ -109,7 +112,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         path => read_trace(Path::new(path), None)?,
     };
     let chains = Vec::from_iter(requests.into_iter().map(|it| it.blocks).filter(|it| !it.is_empty()));
-    writeln!(out, "  blocks  hits kept  lost with a disk (without)  space  copies a put")?;
+    writeln!(out, "  blocks  hits kept  lost with a disk (without)  with its rack  space  copies a put")?;
     for blocks in args {
         let blocks: u64 = blocks.parse()?;
         let (with, status) = replay(&chains, blocks, |_| {});
@@ -117,10 +120,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let lost = |it: &Counts| 100.0 * it.exposed as f64 / DISKS as f64 / it.hits as f64;
         writeln!(
             out,
-            "{blocks:>8}  {:>8.2}%  {:>15.1}% ({:>5.1}%)  {:>5.1}%  {:>12.2}",
+            "{blocks:>8}  {:>8.2}%  {:>15.1}% ({:>5.1}%)  {:>12.1}%  {:>5.1}%  {:>12.2}",
             100.0 * with.hits as f64 / without.hits as f64,
             lost(&with),
             lost(&without),
+            100.0 * with.exposed_to_rack as f64 / with.hits as f64,
             100.0 * status.extra_copies as f64 / blocks as f64,
             status.totals.copied as f64 / status.totals.saved as f64,
         )?;

@@ -24,6 +24,10 @@ use crate::{context::Context, ranking::Scope};
 
 /// The least promising of this many goes.
 const SAMPLE: usize = 8;
+/// An extra goes with that of the block before it, unless it promises this many times the hits, as when engines hold the head themselves.
+const BETTER_BEHIND: f32 = 4.0;
+/// Bounds the work of one drop.
+const MOST_BEHIND: usize = 256;
 /// How long a disk is not searched again, if its objects needed all of its extras.
 const REST: Duration = Duration::from_secs(1);
 
@@ -214,7 +218,34 @@ impl Evictions {
         };
         self.extras.hands.insert(disk, catalog.name_of(last));
         let ranked = sample.into_iter().map(|slot| (slot, self.worth_of_extra(cx, slot)));
-        let (slot, _) = ranked.min_by(|a, b| a.1.total_cmp(&b.1)).filter(|&(_, worth)| worth <= most_worth)?;
+        let (slot, worth) = ranked.min_by(|a, b| a.1.total_cmp(&b.1)).filter(|&(_, worth)| worth <= most_worth)?;
+        let freed = self.drop_one_extra(cx, slot)?;
+        if catalog.copies(catalog.name_of(slot)).filter(|&it| !self.is_victim(it)).count() == 1 {
+            self.drop_extras_behind(cx, slot, worth * BETTER_BEHIND);
+        }
+        Some(freed)
+    }
+
+    /// A prefix ends at its first gap, so the extras behind a block that has none would hide little.
+    fn drop_extras_behind(&mut self, cx: &mut Context, slot: Slot, most_worth: f32) {
+        let (catalog, mut behind) = (cx.catalog, vec![slot]);
+        for next in 0..MOST_BEHIND {
+            let Some(&block) = behind.get(next) else { return };
+            for child in Vec::from_iter(cx.ranking.view.children(block).take(SAMPLE)) {
+                let copies = catalog.is_occupied(child).then(|| catalog.copies(catalog.name_of(child)));
+                if let Some(extra) = copies.into_iter().flatten().find(|&it| catalog.is_extra(it))
+                    && !self.is_victim(extra)
+                    && self.worth_of_extra(cx, extra) <= most_worth
+                    && self.drop_one_extra(cx, extra).is_some()
+                {
+                    behind.push(child);
+                }
+            }
+        }
+    }
+
+    fn drop_one_extra(&mut self, cx: &mut Context, slot: Slot) -> Option<Amount> {
+        let (catalog, disk) = (cx.catalog, cx.catalog.namespace_of(slot));
         let (record, cause) = (catalog.record(slot), self.why_surplus(catalog, slot, self.outlasts_extras(catalog))?);
         probe::reached("master: dropped an extra copy");
         self.propose_surplus(cx, slot, cause, record.footprint());
