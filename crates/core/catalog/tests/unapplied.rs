@@ -49,6 +49,7 @@ fn hit(copies: &[(u128, u8)], has_hidden_copies: bool) -> Found {
         count: 1,
         copies: copies.iter().map(copy).collect(),
         has_hidden_copies,
+        slow_copies: 0,
         is_packed: false,
     })
 }

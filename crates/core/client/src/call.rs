@@ -179,7 +179,16 @@ impl Location {
     /// This block, and so many after it in its run, with no copy to read.
     pub(crate) fn with_next(&self, more: usize) -> Stored {
         let (&Self { object, size, place, is_packed, .. }, copies) = (self, Vec::new());
-        Stored { object, size, first: place, count: 1 + more as u16, copies, has_hidden_copies: false, is_packed }
+        Stored {
+            object,
+            size,
+            first: place,
+            count: 1 + more as u16,
+            copies,
+            has_hidden_copies: false,
+            is_packed,
+            slow_copies: 0,
+        }
     }
 
     pub fn blocks(&self) -> Blocks {

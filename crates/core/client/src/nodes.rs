@@ -17,6 +17,7 @@ use kvkeep_protocol::{
     Address, NamespaceId, Time,
     data::Backlog,
     limits::{BULK_BYTES, MAX_BATCH, SILENT_AFTER, TRANSFER_TICK},
+    objects::CopyAt,
 };
 
 use crate::{Failure, Sign};
@@ -27,6 +28,10 @@ const QUIET_AFTER: Duration = Duration::from_millis(200);
 /// A node that has been quiet for this long has stalled. A starved one is as quick as any between its stalls, so each is remembered.
 const STALL: Duration = TRANSFER_TICK.saturating_mul(2);
 const STALLS_ARE_REMEMBERED_FOR: Duration = Duration::from_secs(30);
+/// What a copy that a lookup has marked as slow counts as, beside its known wait. A silent node is still worse.
+const MARKED_SLOW: Duration = Duration::from_millis(400);
+/// Each lookup renews the mark, so this need only outlast the reads that follow one.
+const MARKS_ARE_REMEMBERED_FOR: Duration = Duration::from_secs(3);
 /// The least time between two pings. A node that can't be reached gets them until nothing has wanted it for
 /// [`FORGET_AFTER`].
 const PROBE_PERIOD: Duration = Duration::from_secs(1);
@@ -77,6 +82,8 @@ pub(crate) struct Nodes {
     nodes: BTreeMap<Address, Node>,
     /// The disks of nodes that can't be reached, and when each was last wanted.
     unreachable: BTreeMap<Address, (BTreeSet<NamespaceId>, Time)>,
+    /// The disks that lookups have marked as slow, and when they last did.
+    slow: BTreeMap<NamespaceId, Time>,
     /// The disks that the primary has asked this client to try.
     tried: BTreeMap<NamespaceId, Address>,
     probe_at: Time,
@@ -203,9 +210,22 @@ impl Nodes {
     }
 
     /// What to add to a node's expected wait, when there is a choice of copies.
-    pub fn risk_of_stall(&self, now: Time, address: &Address) -> Duration {
-        let last = self.nodes.get(address).and_then(|node| node.last_stall);
-        if last.is_some_and(|at| now - at < STALLS_ARE_REMEMBERED_FOR) { STALL } else { Duration::ZERO }
+    pub fn risk_of_stall(&self, now: Time, copy: &CopyAt) -> Duration {
+        let last = self.nodes.get(&copy.address).and_then(|node| node.last_stall);
+        let has_stalled = last.is_some_and(|at| now - at < STALLS_ARE_REMEMBERED_FOR);
+        self.marked_wait(now, copy).max(if has_stalled { STALL } else { Duration::ZERO })
+    }
+
+    /// The part of that which rests on the masters' word.
+    pub fn marked_wait(&self, now: Time, copy: &CopyAt) -> Duration {
+        let is_marked = self.slow.get(&copy.namespace).is_some_and(|&at| now - at < MARKS_ARE_REMEMBERED_FOR);
+        if is_marked { MARKED_SLOW } else { Duration::ZERO }
+    }
+
+    pub fn marked_slow(&mut self, now: Time, disk: NamespaceId) {
+        if self.slow.insert(disk, now).is_none() {
+            self.slow.retain(|_, &mut at| now - at < MARKS_ARE_REMEMBERED_FOR);
+        }
     }
 
     fn doubt(&self, address: &Address) -> Duration {

@@ -111,7 +111,7 @@ impl Slot {
             let wait = nodes.expected(&copy.address, bytes.end - bytes.start).max(nodes.backlog(cx.now, &copy.address));
             (
                 Some(copy.namespace) != cx.own_disk,
-                (wait + nodes.risk_of_stall(cx.now, &copy.address)).as_millis() / TIE_MILLIS,
+                (wait + nodes.risk_of_stall(cx.now, copy)).as_millis() / TIE_MILLIS,
                 !copy.rack.is_near(cx.rack),
                 shuffled(copy, salt),
             )
@@ -125,7 +125,7 @@ impl Slot {
             return None;
         }
         let nodes = &cx.transfers.nodes;
-        let wait = |copy: &CopyAt| nodes.backlog(cx.now, &copy.address) + nodes.risk_of_stall(cx.now, &copy.address);
+        let wait = |copy: &CopyAt| nodes.backlog(cx.now, &copy.address) + nodes.risk_of_stall(cx.now, copy);
         let others = self.usable_copies().filter(|&copy| Some(copy) != piece.copy());
         let best = others.min_by_key(|copy| (wait(copy), shuffled(copy, salt)))?;
         backlog.is_worse_than(wait(best)).then_some(best)

@@ -9,6 +9,7 @@ use kvkeep_protocol::{
     Address, NamespaceId, Time,
     data::{Backlog, Begin, DataRequest, Refusal, TransferId},
     limits::{BULK_BYTES, TRANSFER_TICK},
+    objects::CopyAt,
     probe,
 };
 
@@ -238,9 +239,10 @@ impl Transfers {
 
     /// Whether a read has taken twice as long as it should have, and as it would from `other`. Each of the `restarts` before
     /// it doubles that time, or a read would never end while all its copies are slower than expected.
-    pub fn is_overdue(&self, now: Time, id: TransferId, other: &Address, restarts: u32) -> bool {
+    pub fn is_overdue(&self, now: Time, id: TransferId, other: &CopyAt, restarts: u32) -> bool {
         let Some(transfer @ Transfer { running: Some(running), .. }) = self.all.get(&id) else { return false };
-        let patience = TRANSFER_TICK + 2 * running.expected.max(self.nodes.expected(other, transfer.bytes()));
+        let elsewhere = self.nodes.expected(&other.address, transfer.bytes());
+        let patience = TRANSFER_TICK + 2 * running.expected.max(elsewhere) + self.nodes.marked_wait(now, other);
         now - running.since >= patience.saturating_mul(2u32.saturating_pow(restarts))
     }
 

@@ -13,6 +13,9 @@ const MOST_LISTED: usize = 1024;
 /// After this long an object's worth is asked for again. The policy has heard of its read by then.
 const FRESH_FOR: Duration = Duration::from_secs(1);
 
+/// A disk in trouble gives the objects that promise this part of its hits, and any that promise half as many as the least of those.
+const COVERED_PART: f32 = 0.75;
+
 #[derive(Clone, Copy)]
 pub struct Candidate {
     pub name: Name,
@@ -61,6 +64,20 @@ impl Candidates {
             self.passed_over.pop_front();
         }
         self.passed_over.push_back(name);
+    }
+
+    /// Their disk is in trouble, so all wait that are worth its time, and the rest are forgotten. Most saves are never read,
+    /// and copying them all would take many times as long. `worth` gives `None` for an object that needs no copy.
+    pub fn keep_promising(&mut self, now: Time, worth: impl Fn(Name) -> Option<f32>) {
+        let names = self.waiting.drain(..).map(|it| it.name).chain(self.passed_over.drain(..));
+        let mut all = Vec::from_iter(names.filter_map(|name| Some((name, worth(name)?))));
+        all.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let mut left = all.iter().map(|it| it.1).sum::<f32>() * COVERED_PART;
+        let least = all.iter().find(|it| (left -= it.1, left <= 0.0).1).map_or(0.0, |it| it.1 / 2.0);
+        self.waiting_keys.clear();
+        for (name, worth) in all.into_iter().take(MOST_LISTED).take_while(|it| it.1 >= least) {
+            self.add(now, name, || worth);
+        }
     }
 
     /// The most promising, and among equals the first, which is nearest to its prompt's head.

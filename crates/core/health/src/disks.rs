@@ -1,4 +1,4 @@
-//! A disk's health, and its three remedies.
+//! A disk's health, and its remedies.
 //!
 //! | What is observed | Its hot objects are copied | Its share of the puts | Its records |
 //! |---|---|---|---|
@@ -9,9 +9,13 @@
 //! | Its drive or link has a backlog, and under half of the usual rate | Yes | In proportion to that rate | |
 //! | Its node is about to stop | Yes | None | |
 //!
-//! So one client's word may add a copy, and does nothing else to another client.
+//! Lookups mark the copies on any disk whose share is lower, so readers prefer others. So one client's word may add a copy, and does nothing else to another client.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 use kvkeep_catalog::{Absence, Catalog, Name, NamespaceNumber};
 use kvkeep_protocol::{
@@ -35,8 +39,11 @@ const TIMES_THE_MEAN: f64 = 8.0;
 const BACKLOG: Duration = Duration::from_millis(50);
 /// Above this part of the usual rate, a drive or link is only busy. Placement weighs that by itself.
 const SLOW_BELOW: f64 = 1.0 / 2.0;
-/// Under this part, it is worth an operator's time.
-const NAMED_BELOW: f64 = 1.0 / 4.0;
+/// Under this part, it loses most of the loads that reach it. So its first backlog counts, and it is worth an operator's time.
+const FAR_SLOWER: f64 = 1.0 / 4.0;
+/// A writer spreads its link over several nodes, and a node can't tell that from a full link of its own. So one that receives over
+/// this part of the usual rate is slow only if its backlog recurs, and it has not sent at a good rate either.
+const WRITERS_PART: f64 = 1.0 / 8.0;
 /// What is left of a disk's share for each symptom that does not say how slow it is.
 const SHARE_WHEN_LATE: f64 = 1.0 / 16.0;
 /// So that it goes on being measured.
@@ -53,7 +60,9 @@ const PARTS: [(&str, &str, &str); 4] = [
 pub struct DiskHealth {
     pub reachability: Reachability,
     disks: BTreeMap<NamespaceNumber, Disk>,
-    /// The share of each disk that is ill, as of the last review.
+    /// The rate of each of the [`PARTS`] among the nodes' disks, and among those that each tenant lends.
+    usual_rates: BTreeMap<Option<TenantId>, [u64; 4]>,
+    /// The share of each disk that is ill.
     ill: BTreeMap<NamespaceNumber, f64>,
     /// When each node that is about to stop last said so.
     stopping: BTreeMap<NamespaceNumber, Time>,
@@ -94,17 +103,29 @@ impl Part {
     fn ratio(&self) -> f64 {
         self.rate as f64 / self.usual_rate.max(1) as f64
     }
-
-    /// A part that has since shown a good rate is well at once.
-    fn is_slow(&self) -> bool {
-        self.symptom.recurs() && self.ratio() < SLOW_BELOW
-    }
 }
 
 impl Disk {
+    /// Each part with its ratio to the usual rate, if it is slow. One that has since shown a good rate is well at once.
+    fn slow_parts(&self) -> [Option<(&Part, f64)>; 4] {
+        let [read, write, send, receive] = &self.parts;
+        let most_received = if send.ratio() < SLOW_BELOW { SLOW_BELOW } else { WRITERS_PART };
+        let limits = [
+            (read, SLOW_BELOW, FAR_SLOWER),
+            (write, SLOW_BELOW, FAR_SLOWER),
+            (send, SLOW_BELOW, FAR_SLOWER),
+            (receive, most_received, WRITERS_PART),
+        ];
+        limits.map(|(part, if_it_recurs, at_once)| {
+            let has_shown = part.had_backlog && part.usual_rate > 0 || !part.symptom.is_over();
+            let is_slow = part.symptom.recurs() && part.ratio() < if_it_recurs || has_shown && part.ratio() < at_once;
+            is_slow.then(|| (part, part.ratio()))
+        })
+    }
+
     /// `None` if it is well.
     fn share(&self, catalog: &Catalog) -> Option<f64> {
-        let by_rate = self.parts.iter().filter(|part| part.is_slow()).map(Part::ratio).reduce(f64::min);
+        let by_rate = self.slow_parts().into_iter().flatten().map(|(_, ratio)| ratio).reduce(f64::min);
         let is_agreed =
             || self.reporters[1].is_some() && tenants_agree(catalog, self.reporters.iter().flatten().map(|it| it.0));
         let by_reads = self.late_reads.symptom.recurs().then(|| if is_agreed() { SHARE_WHEN_LATE } else { 1.0 });
@@ -114,15 +135,19 @@ impl Disk {
 }
 
 impl DiskHealth {
-    pub fn heartbeat(&mut self, now: Time, number: NamespaceNumber, drive: Health, load: &Load) {
+    pub fn heartbeat(&mut self, now: Time, catalog: &Catalog, number: NamespaceNumber, drive: Health, load: &Load) {
         let disk = self.disks.entry(number).or_default();
         disk.late_heartbeats.this_period +=
             u32::from(disk.heard.replace(now).is_some_and(|at| now - at >= 2 * HEARTBEAT));
         disk.has_failed = drive == Health::Failed;
-        for (part, gauge) in disk.parts.iter_mut().zip([load.read, load.write, load.send, load.receive]) {
+        let usual_rates = self.usual_rates.get(&catalog.namespace(number).mounted.owner).copied().unwrap_or_default();
+        let gauges = [load.read, load.write, load.send, load.receive];
+        for ((part, gauge), usual_rate) in disk.parts.iter_mut().zip(gauges).zip(usual_rates) {
+            part.usual_rate = usual_rate;
             part.rate = if gauge.rate > 0 { gauge.rate } else { part.rate.max(gauge.moved) };
             part.had_backlog |= gauge.rate > 0 && gauge.queued as f64 > gauge.rate as f64 * BACKLOG.as_secs_f64();
         }
+        self.ill.extend(disk.share(catalog).map(|share| (number, share)));
     }
 
     /// A client's reads of these copies were late. A tenant can speak only of its own.
@@ -177,6 +202,13 @@ impl DiskHealth {
         all.filter(|_| !probe::broken(Guard::IllDisksAreCovered))
     }
 
+    /// The disks that readers should leave for any other copy, in order.
+    pub fn to_avoid(&self) -> Vec<NamespaceNumber> {
+        let slow = self.ill.iter().filter(|(_, share)| **share < 1.0).map(|(disk, _)| disk);
+        let all = slow.chain(self.stopping.keys()).filter(|_| !probe::broken(Guard::SlowCopiesAreMarked));
+        BTreeSet::from_iter(all.copied()).into_iter().collect()
+    }
+
     /// Call it several times a second.
     pub fn review(&mut self, now: Time, catalog: &Catalog) {
         self.reachability.review(now);
@@ -188,10 +220,12 @@ impl DiskHealth {
         self.disks.retain(|_, disk| disk.heard.is_some_and(|at| now - at < LEASE));
         let nodes = Nodes::of(catalog);
         // A lender could make any rate look usual, so disks are compared only within their pool.
-        for pool in nodes.pools.values() {
+        self.usual_rates.clear();
+        for (&lender, pool) in &nodes.pools {
             self.compare_tallies(now, pool, |disk| &mut disk.late_reads);
             self.compare_tallies(now, pool, |disk| &mut disk.late_heartbeats);
-            (0..PARTS.len()).for_each(|part| self.compare_rates(now, pool, part));
+            let usual_rates = std::array::from_fn(|part| self.compare_rates(now, pool, part));
+            self.usual_rates.insert(lender, usual_rates);
         }
         self.reachability.nodes = nodes;
         for disk in self.disks.values_mut().filter(|disk| disk.late_reads.symptom.is_over()) {
@@ -227,17 +261,19 @@ impl DiskHealth {
         }
     }
 
-    /// The usual rate is the one that a quarter of the disks reach, so that any fewer than three quarters can be slow together.
-    fn compare_rates(&mut self, now: Time, pool: &BTreeMap<Address, Vec<NamespaceNumber>>, part: usize) {
+    /// Gives the usual rate. It is the one that a quarter of the disks reach, so that any fewer than three quarters can be slow together.
+    fn compare_rates(&mut self, now: Time, pool: &BTreeMap<Address, Vec<NamespaceNumber>>, part: usize) -> u64 {
         let rates = pool.values().flatten().filter_map(|number| Some(self.disks.get(number)?.parts[part].rate));
         let mut rates = Vec::from_iter(rates.filter(|&rate| rate > 0));
         rates.sort_unstable();
+        let usual_rate = rates.get(rates.len() * 3 / 4).copied().unwrap_or_default();
         for number in pool.values().flatten() {
             let Some(it) = self.disks.get_mut(number).map(|disk| &mut disk.parts[part]) else { continue };
-            it.usual_rate = rates.get(rates.len() * 3 / 4).copied().unwrap_or_default();
+            it.usual_rate = usual_rate;
             let shows = mem::take(&mut it.had_backlog) && it.ratio() < SLOW_BELOW;
             it.symptom.note(now, shows);
         }
+        usual_rate
     }
 
     pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
@@ -251,13 +287,14 @@ impl DiskHealth {
                     format!("The {subject} of disk {id} on {host} at {address} {text}"),
                 ));
             };
-            let is_named = |(part, _): &(&Part, _)| part.symptom.lasts() && part.ratio() < NAMED_BELOW;
+            let mut slow = disk.slow_parts().into_iter().zip(PARTS).filter_map(|(slow, words)| Some((slow?, words)));
+            let named = slow.find(|((part, ratio), _)| part.symptom.lasts() && *ratio < FAR_SLOWER);
             if disk.has_failed {
                 name("drive_failed", "drive", "fails its reads. Its objects return if it does.");
             } else if let unreadable @ 1.. = catalog.count_absent(mounted.id, Absence::Unreadable) {
                 let text = format!("can't read {unreadable} objects. They return if it can, and a put replaces each.");
                 name("objects_unreadable", "drive", &text);
-            } else if let Some((part, (kind, subject, verb))) = disk.parts.iter().zip(PARTS).find(is_named) {
+            } else if let Some(((part, _), (kind, subject, verb))) = named {
                 let [own, usual] = [part.rate, part.usual_rate].map(|rate| rate / 1_000_000);
                 name(kind, subject, &format!("{verb} {own} MB/s and can't keep up. Others reach {usual}."));
             } else if disk.late_heartbeats.symptom.lasts() {

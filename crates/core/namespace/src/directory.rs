@@ -16,6 +16,8 @@ use crate::{Namespace, Visibility, serving::Site};
 pub struct Directory {
     /// By the catalog's numbers.
     entries: Vec<Entry>,
+    /// The disks that readers should avoid, in order.
+    slow: Vec<NamespaceNumber>,
 }
 
 enum Entry {
@@ -28,7 +30,7 @@ enum Entry {
 }
 
 impl Directory {
-    pub(crate) fn of(namespaces: &[Option<Namespace>], cut_off: &[NamespaceNumber]) -> Self {
+    pub(crate) fn of(namespaces: &[Option<Namespace>], cut_off: &[NamespaceNumber], slow: &[NamespaceNumber]) -> Self {
         let entry = |namespace: &Namespace| match namespace.visibility() {
             Visibility::Visible(serving) => Entry::Open(serving.site.clone()),
             Visibility::Soon if probe::broken(Guard::Quarantine) => {
@@ -42,7 +44,7 @@ impl Directory {
         };
         let mut entries = Vec::from_iter(namespaces.iter().map(|it| it.as_ref().map_or(Entry::Hidden, entry)));
         cut_off.iter().for_each(|disk| entries[disk.0 as usize] = Entry::Hidden);
-        Self { entries }
+        Self { entries, slow: slow.into() }
     }
 
     /// The same, with no disk open.
@@ -52,7 +54,7 @@ impl Directory {
             Entry::Unmounted(id) => Entry::Unmounted(id),
             _ => Entry::Hidden,
         };
-        Self { entries: self.entries.iter().map(entry).collect() }
+        Self { entries: self.entries.iter().map(entry).collect(), slow: Vec::new() }
     }
 
     /// The primary's answer for a key with these copies.
@@ -75,7 +77,7 @@ impl Directory {
                 Some(Entry::Hidden) => Sight::Hidden,
                 Some(Entry::Unmounted(_)) => Sight::Unmounted,
             };
-            listings.push(Listing { mount: namespace.mounted.mount, sight });
+            listings.push(Listing { mount: namespace.mounted.mount, sight, is_slow: self.is_slow(number) });
         }
         listings.sort_unstable();
         listings
@@ -86,9 +88,13 @@ impl Directory {
         matches!(self.access(disk), Ok(_) | Err(Found::Later))
     }
 
+    fn is_slow(&self, disk: NamespaceNumber) -> bool {
+        self.slow.binary_search(&disk).is_ok()
+    }
+
     fn access(&self, home: NamespaceNumber) -> Access<'_> {
         match self.entries.get(home.0 as usize) {
-            Some(Entry::Open(site)) => Ok((site.namespace, &site.address)),
+            Some(Entry::Open(site)) => Ok((site.namespace, &site.address, self.is_slow(home))),
             Some(Entry::Soon) | None => Err(Found::Later),
             Some(Entry::Hidden) => Err(Found::Hidden),
             Some(&Entry::Unmounted(id)) => Err(Found::Unmounted(id)),
@@ -101,6 +107,8 @@ impl Directory {
 pub struct Listing {
     mount: MountGeneration,
     sight: Sight,
+    #[wire(added)]
+    is_slow: bool,
 }
 
 /// An [`Entry`], less what the catalog says too.
@@ -120,7 +128,7 @@ enum Sight {
 pub struct DirectoryCopy {
     /// Of that primary's promotion.
     nonce: u64,
-    mounts: FxHashMap<MountGeneration, Sight>,
+    mounts: FxHashMap<MountGeneration, Listing>,
 }
 
 impl DirectoryCopy {
@@ -133,7 +141,7 @@ impl DirectoryCopy {
     }
 
     pub fn update(&mut self, listings: Vec<Listing>) {
-        self.mounts.extend(listings.into_iter().map(|listing| (listing.mount, listing.sight)));
+        self.mounts.extend(listings.into_iter().map(|listing| (listing.mount, listing)));
     }
 
     /// A standby's answer for a key with these copies.
@@ -144,7 +152,7 @@ impl DirectoryCopy {
     /// Where to read a copy that is not yet on record, if the mount that took it is open.
     pub fn locate(&self, catalog: &Catalog, place: &Allocation) -> Option<CopyAt> {
         let home = catalog.namespace_number(place.namespace)?;
-        let (namespace, address) = self.access(catalog, home).ok()?;
+        let (namespace, address, _) = self.access(catalog, home).ok()?;
         let is_same_mount = catalog.namespace(home).mounted.mount == place.mount;
         is_same_mount.then(|| CopyAt {
             namespace,
@@ -162,8 +170,9 @@ impl DirectoryCopy {
     fn access<'a>(&self, catalog: &'a Catalog, home: NamespaceNumber) -> Access<'a> {
         let is_current = self.nonce == catalog.nonce();
         let mounted = &catalog.namespace(home).mounted;
-        let site = (mounted.id, &mounted.disk.address);
-        match self.mounts.get(&mounted.mount).filter(|_| is_current) {
+        let listing = self.mounts.get(&mounted.mount).filter(|_| is_current);
+        let site = (mounted.id, &mounted.disk.address, listing.is_some_and(|it| it.is_slow));
+        match listing.map(|it| it.sight) {
             Some(Sight::Unmounted) => Err(Found::Unmounted(mounted.id)),
             Some(Sight::Hidden) => Err(Found::Hidden),
             _ if mounted.is_dormant() => Err(Found::Hidden),
@@ -178,12 +187,13 @@ fn rack_of(catalog: &Catalog, disk: NamespaceNumber) -> RackId {
     RackId::of(catalog.namespace(disk).mounted.rack())
 }
 
-/// Where a namespace is read, or else the answer for a key that has no other copy.
-type Access<'a> = Result<(NamespaceId, &'a Address), Found>;
+/// Where a namespace is read and whether it is slow, or else the answer for a key that has no other copy.
+type Access<'a> = Result<(NamespaceId, &'a Address, bool), Found>;
 
 fn answer<'a>(catalog: &Catalog, copies: &[Slot], access: impl Fn(NamespaceNumber) -> Access<'a>) -> Found {
-    let mut located = Vec::new();
-    let locate = |slot, (namespace, address): (_, &Address)| {
+    let (mut located, mut slow_copies) = (Vec::new(), 0);
+    let locate = |slot, (namespace, address, is_slow): (_, &Address, bool)| {
+        slow_copies |= u8::from(is_slow).unbounded_shl(located.len() as u32);
         located.push(CopyAt {
             namespace,
             address: address.clone(),
@@ -203,6 +213,7 @@ fn answer<'a>(catalog: &Catalog, copies: &[Slot], access: impl Fn(NamespaceNumbe
             copies: located,
             has_hidden_copies,
             is_packed,
+            slow_copies,
         })
     })
 }
@@ -211,7 +222,7 @@ fn each_readable<'a>(
     catalog: &Catalog,
     copies: &[Slot],
     access: impl Fn(NamespaceNumber) -> Access<'a>,
-    mut visit: impl FnMut(Slot, (NamespaceId, &'a Address)),
+    mut visit: impl FnMut(Slot, (NamespaceId, &'a Address, bool)),
 ) -> Result<(), Found> {
     // The best that any copy offers.
     let mut best = Err(Found::Miss);

@@ -26,6 +26,8 @@ pub struct Namespaces {
     version: u64,
     /// The disks that no client can reach. Only lookups hide them, since other nodes may still copy from them.
     cut_off: Vec<NamespaceNumber>,
+    /// The disks whose copies lookups mark as slow, in order.
+    slow: Vec<NamespaceNumber>,
     /// With the version that it shows.
     directory: (u64, Arc<Directory>),
     /// A namespace that opens counts on from here, since its disk may hold this epoch's earlier grants.
@@ -65,13 +67,17 @@ impl Namespaces {
 
     pub fn directory(&mut self) -> Arc<Directory> {
         if self.directory.0 != self.version {
-            self.directory = (self.version, Arc::new(Directory::of(&self.all, &self.cut_off)));
+            self.directory = (self.version, Arc::new(Directory::of(&self.all, &self.cut_off, &self.slow)));
         }
         self.directory.1.clone()
     }
 
     pub fn set_cut_off(&mut self, disks: Vec<NamespaceNumber>) {
         self.version += u64::from(mem::replace(&mut self.cut_off, disks) != self.cut_off);
+    }
+
+    pub fn set_slow(&mut self, disks: Vec<NamespaceNumber>) {
+        self.version += u64::from(mem::replace(&mut self.slow, disks) != self.slow);
     }
 
     pub fn get(&self, number: NamespaceNumber) -> Option<&Namespace> {

@@ -212,6 +212,16 @@ pub struct Stored {
     pub count: u16,
     /// The run has several blocks.
     pub is_packed: bool,
+    /// A bit for each of `copies` whose disk is slow or about to stop, from the lowest. Readers prefer the others.
+    #[wire(added)]
+    pub slow_copies: u8,
+}
+
+impl Stored {
+    pub fn slow_disks(&self) -> impl Iterator<Item = NamespaceId> {
+        let marks = (0..u8::BITS).map(|place| self.slow_copies >> place & 1 == 1);
+        self.copies.iter().zip(marks).filter_map(|(copy, is_slow)| is_slow.then_some(copy.namespace))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]

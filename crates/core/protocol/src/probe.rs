@@ -75,6 +75,8 @@ pub enum Guard {
     IllDisksAreCovered,
     /// Broken: a slow disk gets its whole share of the puts.
     IllDisksGetLess,
+    /// Broken: lookups don't say which copies are on slow disks.
+    SlowCopiesAreMarked,
     /// Broken: lookups go on naming a disk that no client can reach.
     CutOffDisksAreHidden,
     /// Broken: one client's word hides a disk.

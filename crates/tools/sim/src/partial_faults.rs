@@ -35,6 +35,8 @@ pub enum PartialFault {
     CutOffForOneWorker,
     /// That node is starved of CPU. It must get few puts, too.
     StarvedNode,
+    /// The same, and then the workers restart, and so forget what they had learnt of it.
+    StarvedForNewWorkers,
     /// That node announces its stop. No load may miss.
     AnnouncedStop,
     /// An empty node whose link has a tenth of the others' rate joins full ones.
@@ -136,7 +138,9 @@ impl World {
         self.oracle.upset(Duration::from_secs(3600));
         match fault {
             PartialFault::UnreachableNode => _ = self.part_from(node, first),
-            PartialFault::StarvedNode => self.starve(NODE_PERIOD, Duration::MAX, move |_| Some(node)),
+            PartialFault::StarvedNode | PartialFault::StarvedForNewWorkers => {
+                self.starve(NODE_PERIOD, Duration::MAX, move |_| Some(node))
+            }
             PartialFault::AnnouncedStop => {
                 self.drive_node(node, |node, now| node.announce_stop(now));
                 let end = self.now + HEALS_WITHIN;
@@ -152,6 +156,13 @@ impl World {
         }
         if fault != PartialFault::AnnouncedStop {
             self.serve_prompts(&workers, HEALS_WITHIN);
+        }
+        if fault == PartialFault::StarvedForNewWorkers {
+            for &worker in &workers {
+                self.kill(worker, false);
+                self.start(worker);
+            }
+            self.run_for(Duration::from_secs(1));
         }
         let records = |world: &World| world.oracle.catalog.namespace(disk).usage.records;
         let (before, late) = (records(self), self.serve_prompts(&workers, HEALS_WITHIN));

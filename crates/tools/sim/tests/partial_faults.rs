@@ -35,6 +35,11 @@ fn a_starved_node_is_covered() {
 }
 
 #[test]
+fn a_new_worker_avoids_a_starved_node_from_its_first_load() {
+    holds_only_with(Guard::SlowCopiesAreMarked, PartialFault::StarvedForNewWorkers, "missed or were late");
+}
+
+#[test]
 fn a_starved_node_gets_few_puts() {
     holds_only_with(Guard::IllDisksGetLess, PartialFault::StarvedNode, "starved node took");
 }

@@ -169,7 +169,7 @@ impl Load {
         self.watch_at = earliest([self.watch_at, piece.referral.as_ref().and_then(Referral::give_up_at)]);
         if let Some((id, copy)) = piece.read.as_ref().filter(|(id, _)| cx.transfers.is_running(*id))
             && let Some(other) = slot.best_copy(cx, self.terms.salt, piece, Some(copy)).cloned()
-            && cx.transfers.is_overdue(cx.now, *id, &other.address, piece.restarts)
+            && cx.transfers.is_overdue(cx.now, *id, &other, piece.restarts)
         {
             probe::reached("client: left a slow copy");
             metrics::counter!("kvkeep_client_slow_reads_total").increment(1);

@@ -343,3 +343,26 @@ fn a_restored_lender_waits_for_what_its_former_id_holds_until_it_has_opened() {
     stage.finish_all();
     assert_eq!(stage.statuses(call), [Hit, Unavailable]);
 }
+
+#[test]
+fn a_copy_that_is_marked_slow_is_read_only_when_the_other_fails_or_the_mark_has_ended() {
+    let mut stage = Stage::new();
+    let begin = |stage: &mut Stage, slow_copies| {
+        let Found::Hit(stored) = hit(1, 100, &[1, 2]) else { unreachable!() };
+        stage.sent.clear();
+        stage.get(&[100], false);
+        stage.answer(Reply::Found(vec![Found::Hit(Stored { slow_copies, ..stored })]));
+    };
+    let reads_of_first = |stage: &mut Stage, slow_copies| {
+        (0..20).filter(|_| (begin(stage, slow_copies), stage.end(0, Ok(()))).1.node == Some(node(1))).count()
+    };
+    assert_eq!(reads_of_first(&mut stage, 0b01), 0);
+
+    begin(&mut stage, 0b01);
+    stage.trickle_ms(300);
+    assert_eq!(stage.end(0, Err(Failure::Broken)).node, Some(node(2)), "a late read does not move to it");
+    assert_eq!(stage.end(0, Ok(())).node, Some(node(1)));
+
+    stage.wait_ms(3000);
+    assert!(reads_of_first(&mut stage, 0) > 0);
+}

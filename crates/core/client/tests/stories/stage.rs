@@ -68,6 +68,7 @@ pub fn hit(object: u128, size: u64, nodes: &[u128]) -> Found {
         size,
         copies: nodes.iter().map(copy).collect(),
         has_hidden_copies: false,
+        slow_copies: 0,
         is_packed: false,
     })
 }

@@ -367,3 +367,46 @@ fn without_them_an_idle_tenant_loses_nothing() {
 fn they_cost_an_idle_tenant_nothing_on_any_one_disk() {
     assert_eq!([3, 4, 5].map(|seed| lost_by_an_idle_tenant(seed, true)), [0; 3]);
 }
+
+#[test]
+fn they_outlast_the_first_evictions_unless_those_are_missed() {
+    let mut stage = nodes(4, |_| {});
+    churn(&mut stage, 0..80, &[1, 2, 3]);
+    assert!(evicted(&stage) > 0 && extras(&stage) > 4 * DISK * 15 / 100, "{}", extras(&stage));
+}
+
+#[test]
+fn a_prompt_loses_them_from_its_tail() {
+    const BLOCKS: u128 = 20;
+    let mut stage = nodes(4, |_| {});
+    let keys = |prompt: u128| 1_000_000 * prompt..1_000_000 * prompt + BLOCKS;
+    for prompt in 0..50 {
+        let blocks = stage.prompt(keys(prompt), 1, SIZE);
+        stage.offer(&blocks);
+    }
+    (0..50).for_each(|prompt| (0..3).for_each(|_| _ = read(&mut stage, keys(prompt))));
+    let copies =
+        (0..50).map(|prompt| Vec::from_iter(keys(prompt).map(|key| count_copies(&mut stage, CLIENT, key, true))));
+    let with_a_gap = Vec::from_iter(copies.filter(|it| !it.iter().rev().is_sorted()));
+    assert!(
+        extras(&stage) > 250 && stage.master.status().totals.copied > 600 && with_a_gap.len() <= 2,
+        "{with_a_gap:?}"
+    );
+}
+
+#[test]
+fn a_stopping_disk_gives_its_latest_saves_and_not_those_that_were_never_read() {
+    let mut stage = nodes(4, |_| {});
+    // Of every 20 saves, four are read soon after, and the rest never.
+    for first in (0..1000).step_by(20) {
+        put(&mut stage, CLIENT, first..first + 20);
+        read(&mut stage, first.saturating_sub(20)..first.saturating_sub(16));
+    }
+    let (link, before) = (stage.node(0).link, stage.master.status().totals.copied);
+    stage.send(link, control::ToMaster::Node(0.into(), mount::NodeMessage::Stopping));
+    stage.pass_ms(500);
+    let copied = stage.master.status().totals.copied - before;
+    assert!(copied < 100, "{copied} of about 200");
+    stage.set_beating(&[0.into()], false);
+    assert_eq!(stage.hits(960..1000), 40);
+}

@@ -186,3 +186,33 @@ fn a_crowd_hears_of_a_new_primary_once_its_disks_are_open_or_have_taken_too_long
         assert!(stage.told.contains(&CLIENT));
     }
 }
+
+#[test]
+fn the_first_backlog_on_a_far_slower_link_marks_its_copies_and_lowers_its_share() {
+    let mut stage = eight_nodes();
+    let is_marked =
+        |stage: &mut Stage, key| matches!(stage.find(key), Found::Hit(it) if it.slow_disks().eq([key.into()]));
+    (0..8).for_each(|disk| stage.node(disk).load.send = gauge(100, 0));
+    stage.pass_ms(2000);
+    stage.node(0).load.send = gauge(10, 1);
+    stage.node(1).load.send = gauge(100, 50);
+    stage.pass_ms(300);
+    assert_eq!([0, 1].map(|key| is_marked(&mut stage, key)), [true, false]);
+    assert!(puts_to(&mut stage, CLIENT, 0..1, 160) <= 5);
+
+    stage.node(0).load.send = gauge(100, 0);
+    stage.pass_ms(1500);
+    assert!(!is_marked(&mut stage, 0));
+}
+
+#[test]
+fn a_link_that_sends_well_is_not_blamed_for_its_writers_pace() {
+    let mut stage = eight_nodes();
+    for (disk, (rate, queued)) in (0..8).map(|disk| (disk, [(20, 4), (5, 4), (100, 0)][disk.min(2) as usize])) {
+        stage.node(disk).load.send = gauge(100, 0);
+        stage.node(disk).load.receive = gauge(rate, queued);
+    }
+    stage.pass_ms(8000);
+    assert_eq!(named(&stage, "disk_slow"), [1]);
+    assert!(matches!(stage.find(0), Found::Hit(it) if it.slow_copies == 0));
+}

@@ -87,8 +87,13 @@ enum Outcome {
 
 impl Extras {
     /// Copies this disk's lately read and saved objects at once, since it is slow, unreachable or about to restart. Call it again while that lasts.
-    pub fn cover(&mut self, now: Time, disk: NamespaceNumber) {
-        if self.covered.insert(disk, now + COVER_LASTS).is_none() {
+    pub fn cover(&mut self, cx: &Context, disk: NamespaceNumber) {
+        if self.covered.insert(disk, cx.now + COVER_LASTS).is_none() {
+            let worth = |name| {
+                let copies = cx.catalog.copies(cx.catalog.object_name(name));
+                only_copy(cx.catalog, copies).map(|slot| cx.ranking.view.worth(slot))
+            };
+            self.candidates_of(cx, disk).keep_promising(cx.now, worth);
             self.due.insert(disk);
         }
     }
@@ -109,14 +114,9 @@ impl Extras {
         }
     }
 
-    /// Lists the object, if only one of these copies is on a disk that stays, and that is a node's.
     fn consider(&mut self, cx: &Context, name: Name, copies: impl Iterator<Item = Slot>) {
-        let catalog = cx.catalog;
-        let mut present = copies.filter(|&slot| catalog.is_occupied(slot) && stays(disk_of(catalog, slot)));
-        if let (Some(slot), None) = (present.next(), present.next())
-            && disk_of(catalog, slot).owner.is_none()
-        {
-            self.candidates_of(cx, catalog.namespace_of(slot))
+        if let Some(slot) = only_copy(cx.catalog, copies) {
+            self.candidates_of(cx, cx.catalog.namespace_of(slot))
                 .add(cx.now, name, || cx.ranking.view.worth_once_read(slot));
         }
     }
@@ -310,6 +310,12 @@ impl Copies {
 
 fn stays(disk: &Mounted) -> bool {
     !disk.is_dormant() && !disk.draining
+}
+
+/// If only one of these copies is on a disk that stays, and that is a node's.
+fn only_copy(catalog: &Catalog, copies: impl Iterator<Item = Slot>) -> Option<Slot> {
+    let mut present = copies.filter(|&slot| catalog.is_occupied(slot) && stays(disk_of(catalog, slot)));
+    present.next().filter(|&slot| present.next().is_none() && disk_of(catalog, slot).owner.is_none())
 }
 
 /// From this block backwards. It is empty if only one chain goes on from there, as when a conversation's rack was full.

@@ -88,7 +88,7 @@ pub(super) struct Rules {
     pub queue: Queue,
     pub evicts: Evicts,
     pub payer: Payer,
-    /// Whether loads go first on its source's link and drive. It does not if a client waits for it, or it is to speed loads up.
+    /// Whether loads go first on its source's link and drive. It does not if a client waits for it, or it is to relieve that source.
     pub yields: bool,
 }
 
@@ -105,7 +105,7 @@ impl Reason {
             Self::Rebalance    => (Queue::Rebalancing,   Evicts::Never,     Payer::OldCopy, true),
             Self::Defragment   => (Queue::Defragmenting, Evicts::Never,     Payer::OldCopy, false),
             Self::Relief(disk) => (Queue::Relief(disk),  Evicts::Never,     Payer::Extras,  false),
-            Self::Cover(disk)  => (Queue::Extras(disk),  Evicts::Never,     Payer::Extras,  false),
+            Self::Cover(disk)  => (Queue::Extras(disk),  Evicts::Never,     Payer::Extras,  true),
             Self::Read(disk)   => (Queue::Extras(disk),  Evicts::Never,     Payer::Extras,  true),
         };
         Rules { queue, evicts, payer, yields }

@@ -37,7 +37,7 @@ impl Primary {
             && let Some(number) =
                 catalog.namespace_number(id).filter(|&it| catalog.namespace(it).mounted.owner == owner)
         {
-            self.placement.health.heartbeat(cx.now, number, *health, load);
+            self.placement.health.heartbeat(cx.now, catalog, number, *health, load);
         }
         match message {
             _ if catalog.kept_disk(id).is_none_or(|it| it.owner != owner) => {}

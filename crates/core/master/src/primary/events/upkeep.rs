@@ -43,8 +43,9 @@ impl Primary {
             self.last_round = cx.now;
             self.placement.health.review(cx.now, cx.catalog);
             self.namespaces.set_cut_off(self.placement.health.reachability.cut_off(cx.now, cx.catalog).collect());
+            self.namespaces.set_slow(self.placement.health.to_avoid());
             self.leases.review(cx, &mut self.namespaces, gap);
-            self.placement.health.to_cover().for_each(|disk| self.copies.extras.cover(cx.now, disk));
+            self.placement.health.to_cover().for_each(|disk| self.copies.extras.cover(cx, disk));
             self.openings.review();
             if mem::replace(&mut self.namesakes_version, self.namespaces.version()) != self.namesakes_version {
                 namesakes::note(cx, &self.namespaces);
