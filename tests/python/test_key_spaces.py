@@ -111,7 +111,7 @@ def test_one_key_space_is_purged_from_every_group_disk_and_local_cache_and_no_sl
     save("old", keep=600)
     client.set_key_space(MODEL, "new")
     wait_for(lambda: used() == {"old": 208 * KIB, "new": 208 * KIB}, "both key spaces")
-    assert f"old acme {MODEL} 0 - 208.0 KiB" in " ".join(ask(masters, "status").stdout.split())
+    assert f"old acme {MODEL} 0 - 208.00 KiB" in " ".join(ask(masters, "status").stdout.split())
 
     for slip in ["--key-space", ""], ["--key-space", "olf"], ["--key-space"], ["old"], ["--key-space", MODEL]:
         assert ask(masters, "purge", "acme", *slip).returncode != 0
@@ -119,8 +119,8 @@ def test_one_key_space_is_purged_from_every_group_disk_and_local_cache_and_no_sl
     assert hits() == in_files() == {"old", "new", "none"}
 
     purged = ask(masters, "purge", "acme", "--key-space", "old")
-    assert (purged.returncode, purged.stdout) == (0, "purged 208.0 KiB\n"), purged.stderr
-    assert "208.0 KiB of the tenant's objects are in no listed key space" in purged.stderr
+    assert (purged.returncode, purged.stdout) == (0, "purged 208.00 KiB\n"), purged.stderr
+    assert "208.00 KiB of the tenant's objects are in no listed key space" in purged.stderr
     wait_for(lambda: len(list(Path(folder, "cache").glob("purged*"))) == 2, "the local cache to be emptied")
     assert hits() == in_files() == {"new", "none"}
     assert used() == {"new": 208 * KIB} and cluster.status()["problems"] == []
