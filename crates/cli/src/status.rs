@@ -98,7 +98,11 @@ fn add_group_column(rows: &mut [Vec<String>], groups: &[GroupView], names: impl 
 fn put_in_order(mut status: ClusterStatus, most_rows: usize) -> ClusterStatus {
     if status.namespaces.len() > most_rows {
         let in_trouble = BTreeSet::from_iter(status.problems.iter().map(|problem| &problem.subject));
-        let rank = |disk: &NamespaceStatus| (!in_trouble.contains(&disk.id.to_string()), !disk.draining, disk.departed);
+        let rank = |disk: &NamespaceStatus| {
+            // A lost rack has one problem in place of its disks' own.
+            let is_out = disk.is_expected() && !disk.is_serving();
+            (!is_out && !in_trouble.contains(&disk.id.to_string()), !disk.draining, disk.departed)
+        };
         status.namespaces.sort_by_cached_key(rank);
     }
     if status.tenants.len() > most_rows {

@@ -169,7 +169,12 @@ fn check_key_space(parts: &[TenantStatus], id: &str, is_forced: bool) -> anyhow:
     if let bytes @ 1.. = parts.iter().map(TenantStatus::unlisted_bytes).sum() {
         output::note(format_args!("{} of the tenant's objects are in no listed key space, and stay.", size(bytes)));
     }
-    Ok(named().map(|it| it.used).sum())
+    // Workers may give one key space several models' names.
+    Ok(parts
+        .iter()
+        .filter_map(|tenant| tenant.key_spaces.iter().find(|it| it.key_space.id == id))
+        .map(|it| it.used)
+        .sum())
 }
 
 /// Overwriting a large drive takes minutes, so the timeout counts only while no disk is at it.

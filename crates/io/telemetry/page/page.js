@@ -62,7 +62,7 @@ function drawContents(status) {
 
 function drawKeySpaces(status) {
   const keySpaceRow = ({ tenant, model, id, workers, recent, of_model: ofModel, used }) => {
-    const numbers = [count(workers), share(recent.found, recent.found + recent.missed), ofModel > 1 ? `${count(ofModel)}, split` : count(ofModel), bytes(used ?? 0)];
+    const numbers = [count(workers), share(recent.found, recent.found + recent.missed), ofModel > 1 ? `${count(ofModel)}, split` : ofModel || "–", bytes(used ?? 0)];
     const cells = [...[tenant, model, id].map((text) => cell("label", text)), ...numbers.map((text) => cell("number", text))];
     return keyed(JSON.stringify([tenant, model, id]), element("tr", "", ...cells));
   };

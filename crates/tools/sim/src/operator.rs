@@ -6,7 +6,7 @@ use kvkeep_protocol::{
     ConnectionId, ExtentGeneration, Principal, RequestId,
     admin::{AdminReply, AdminRequest},
     control::{FromMaster, ToMaster},
-    key_spaces::KeySpaceTag,
+    key_spaces::{KeySpace, KeySpaceTag},
     probe,
 };
 use rand::{Rng, seq::IteratorRandom};
@@ -47,6 +47,13 @@ impl World {
             // No purge lies above this ticket, so none passes for this one.
             let (tenant, ticket) = (self.rng.random_range(0..2).into(), ExtentGeneration(u64::MAX));
             self.ask_primary(AdminRequest::PurgeKeySpace { tenant, tag, ticket, groups: Vec::new() });
+        }
+        // Puts that name no key space take their client's, which is never purged, and is superseded as the clients move on.
+        for host in Vec::from_iter(self.clients.keys().copied()) {
+            let key_space = KeySpace { model: "model".into(), id: (self.now.as_secs() / 4).to_string() };
+            self.step(host, Duration::ZERO, move |world| {
+                world.drive_client(host, |machine, now| machine.set_key_space(now, key_space));
+            });
         }
         let gap = Duration::from_millis(self.rng.random_range(0..2000));
         self.later(gap, World::purge_key_spaces);

@@ -15,9 +15,12 @@ fn purges_of_key_spaces_keep_every_promise() {
         assert_eq!(report.violation, None, "kvkeep-sim --key-spaces --replay {seed}");
     }
     let count = |path| reports.iter().filter_map(|report| report.reached.get(path)).sum::<u64>();
-    for (path, least) in
-        [("sim: asked to purge a key space", 200), ("node: erased its free space", 200), ("answer: hit", 5000)]
-    {
+    for (path, least) in [
+        ("sim: asked to purge a key space", 200),
+        ("node: erased its free space", 200),
+        ("answer: hit", 5000),
+        ("master: a key space was superseded", 0),
+    ] {
         assert!(count(path) > least, "{path}: {}", count(path));
     }
 }

@@ -1,6 +1,10 @@
 //! Which key space each connected worker has named. A connection has only a few entries, so no client can make this grow.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kvkeep_catalog::{Catalog, Command, TenantCommand};
 use kvkeep_protocol::{
@@ -22,6 +26,9 @@ const LISTED_OF_TENANT: usize = 32;
 pub(crate) struct KeySpaces {
     workers: BTreeMap<ConnectionId, Vec<Worker>>,
     now: Time,
+    /// When the superseded ones are next worked out, and the soonest that a change among the workers may bring that about.
+    review_at: Time,
+    soonest_review: Time,
 }
 
 struct Worker {
@@ -49,6 +56,32 @@ impl Master {
         }
         self.key_spaces.add(connection, tenant, named);
     }
+
+    /// A key space is superseded while it has no workers, and its model has some.
+    pub(crate) fn review_key_spaces(&mut self, now: Time) {
+        let (heard, catalog) = (&mut self.key_spaces, &*self.lookups.read());
+        heard.tick(now);
+        if !matches!(self.role, Role::Primary(_)) {
+            // A new primary must first have heard every worker.
+            (heard.review_at, heard.soonest_review) = (now + FORGOTTEN_AFTER, now + FORGOTTEN_AFTER);
+            self.ranking.set_superseded(catalog, Default::default());
+        } else if now >= heard.review_at {
+            (heard.review_at, heard.soonest_review) = (now + FORGOTTEN_AFTER, now + Duration::from_secs(1));
+            let mut in_use = BTreeMap::<_, (BTreeSet<_>, BTreeSet<_>)>::new();
+            for Worker { tenant, key_space, .. } in heard.workers() {
+                let (models, ids) = in_use.entry(*tenant).or_default();
+                _ = (models.insert(&key_space.model), ids.insert(&key_space.id));
+            }
+            let superseded = in_use.iter().flat_map(|(&tenant, (models, ids))| {
+                let left = catalog
+                    .key_spaces(tenant)
+                    .filter(|(it, bytes)| *bytes > 0 && models.contains(&it.model) && !ids.contains(&it.id));
+                left.filter_map(move |(it, _)| Some((catalog.tenant_number(tenant)?, it.tag())))
+            });
+            self.ranking.set_superseded(catalog, superseded.collect());
+        }
+        self.ranking.walk_superseded(catalog);
+    }
 }
 
 /// Gives a tenant's key spaces that are in use their bytes, and adds those that only hold objects, the largest first.
@@ -70,6 +103,9 @@ pub(super) fn with_stored(catalog: &Catalog, tenant: TenantId, mut listed: Vec<K
 impl KeySpaces {
     fn add(&mut self, connection: ConnectionId, tenant: TenantId, named: Vec<(KeySpace, Matches)>) {
         let before = self.workers.remove(&connection).unwrap_or_default();
+        if !before.iter().map(|it| &it.key_space).eq(named.iter().map(|(key_space, _)| key_space)) {
+            self.review_at = self.soonest_review;
+        }
         let workers = named.into_iter().take(MAX_KEY_SPACES).map(|(key_space, matches)| {
             let earlier = before.iter().find(|it| it.key_space == key_space);
             let Matches { found, missed } = earlier.map(|it| it.recent).unwrap_or_default();
@@ -83,18 +119,24 @@ impl KeySpaces {
         Some(&self.workers.get(&connection)?.first()?.key_space)
     }
 
-    pub fn tick(&mut self, now: Time) {
+    fn tick(&mut self, now: Time) {
         self.now = now;
     }
 
     pub fn closed(&mut self, connection: ConnectionId) {
-        self.workers.remove(&connection);
+        if self.workers.remove(&connection).is_some() {
+            self.review_at = self.soonest_review;
+        }
+    }
+
+    fn workers(&self) -> impl Iterator<Item = &Worker> {
+        self.workers.values().flatten().filter(|it| self.now < it.heard + FORGOTTEN_AFTER)
     }
 
     /// The models with the most key spaces come first, and within a model those with the most workers.
     pub fn by_tenant(&self) -> BTreeMap<TenantId, Vec<KeySpaceStatus>> {
         let mut models = BTreeMap::<_, BTreeMap<&KeySpace, (u64, Matches)>>::new();
-        for worker in self.workers.values().flatten().filter(|it| self.now < it.heard + FORGOTTEN_AFTER) {
+        for worker in self.workers() {
             let of_model = models.entry((worker.tenant, &worker.key_space.model)).or_default();
             let (workers, recent) = of_model.entry(&worker.key_space).or_default();
             (*workers, *recent) = (*workers + 1, recent.plus(worker.recent));

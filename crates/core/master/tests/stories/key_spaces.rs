@@ -7,6 +7,7 @@ use kvkeep_protocol::{
     key_spaces::{KeySpace, KeySpaceTag},
     objects::*,
 };
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::stage::*;
 
@@ -137,4 +138,79 @@ fn extra_copies_count_toward_neither_a_key_space_nor_the_compression() {
     let tenant = status.tenants.remove(0);
     assert!(status.extra_copies > 0 && tenant.used < status.used);
     assert_eq!((tenant.key_spaces[0].used, tenant.uncompressed), (tenant.used, 8 << 20));
+}
+
+/// The policy samples keys by their bits, so they must look random.
+fn digest(key: u128) -> u128 {
+    SmallRng::seed_from_u64(key as u64).random()
+}
+
+/// A working set takes 70% of the cache, and one request in four is never repeated. Gives the hit rate of the others in the
+/// key space "new", and what is left of "old".
+fn after_new_weights(is_named: bool, change: fn(&mut Stage)) -> (f64, usize) {
+    const PROMPTS: u128 = 450;
+    let (mut stage, mut rng) = (Stage::with_nodes(0), SmallRng::seed_from_u64(5));
+    stage.add_disk(0.into(), 680 * 4096, 2000);
+    let mut play = |stage: &mut Stage, id: &str, first: u128, requests: u32| {
+        let (mut hits, mut asked) = (0, 0);
+        for _ in 0..requests {
+            let is_repeated = rng.random_ratio(3, 4);
+            let key = if is_repeated { digest(first + rng.random_range(0..PROMPTS)) } else { rng.random() };
+            asked += u32::from(is_repeated);
+            if let Found::Hit(_) = stage.find(key) {
+                hits += 1;
+            } else {
+                let reserve = wanted(stage, id, key);
+                stage.save(CLIENT, &reserve);
+            }
+            is_named.then(|| name(stage, id));
+            stage.pass_ms(10);
+        }
+        f64::from(hits) / f64::from(asked)
+    };
+    play(&mut stage, "old", 0, 8400);
+    change(&mut stage);
+    let hit_rate = play(&mut stage, "new", PROMPTS, 6000);
+    (hit_rate, (0..PROMPTS).filter(|&key| stage.find(digest(key)) != Found::Miss).count())
+}
+
+#[test]
+fn after_new_weights_the_hit_rate_returns_as_if_the_old_blocks_had_been_purged() {
+    let [left, unnamed] = [true, false].map(|is_named| after_new_weights(is_named, |_| {}));
+    let purged = after_new_weights(true, |it| purge(it, "old", ExtentGeneration(u64::MAX)));
+    let figures = format!("{left:?} left, {unnamed:?} with no names, {purged:?} purged");
+    assert!(left.0 > purged.0 - 0.02 && left.1 == 0 && unnamed.0 < purged.0 - 0.04, "{figures}");
+}
+
+#[test]
+fn a_key_space_goes_first_only_while_its_model_has_workers_and_it_has_none() {
+    const OTHER: kvkeep_protocol::ConnectionId = kvkeep_protocol::ConnectionId(1 << 40);
+    // "idle" is read more than "busy", which is saved last. Then new saves need a part of the room.
+    let left_of_idle = |model: &str, has_worker: bool, is_read_again: bool| {
+        let mut stage = Stage::with_nodes(0);
+        stage.add_disk(0.into(), 200 * 4096, 2000);
+        stage.master.connected(OTHER, kvkeep_protocol::Principal::Tenant(tenant()));
+        let idle = Request::KeySpace(vec![(KeySpace { model: model.into(), id: "idle".into() }, Default::default())]);
+        stage.try_ask(OTHER, idle.clone());
+        for key in 0..40 {
+            let reserve = wanted(&mut stage, "idle", key);
+            stage.save(CLIENT, &reserve);
+        }
+        fill(&mut stage, "busy", 40..170);
+        (0..5).for_each(|_| assert_eq!(stage.hits(0..40), 40));
+        for _ in 0..10 {
+            name(&mut stage, "busy");
+            has_worker.then(|| stage.try_ask(OTHER, idle.clone()));
+            stage.pass_ms(5000);
+        }
+        assert_eq!(stage.master.status().objects, 170, "nothing goes until room is needed");
+        assert!(!is_read_again || stage.hits(0..40) == 40);
+        stage.pass_ms(3000);
+        fill(&mut stage, "busy", 170..240);
+        stage.hits(0..40)
+    };
+    assert_eq!(left_of_idle("llama", false, false), 0);
+    let spared =
+        [left_of_idle("llama", true, false), left_of_idle("qwen", false, false), left_of_idle("llama", false, true)];
+    assert_eq!(spared, [40; 3]);
 }
