@@ -30,8 +30,8 @@ def literals(tree):
 
 def ingredients():
     """A real engine's keys depend on its machine. So this reads what each adapter puts in them and leaves out."""
-    for path in PACKAGE.glob("*/*.py"):
-        tree, adapter = ast.parse(path.read_text()), path.parent.name
+    for path in PACKAGE.glob("*/**/*.py"):
+        tree, adapter = ast.parse(path.read_text()), path.parent.relative_to(PACKAGE)
         for node in ast.walk(tree):
             if isinstance(node, ast.Call) and getattr(node.func, "attr", "") == "narrow":
                 facts = sorted(f"{fact.arg}{literals(fact.value) or ''}" for fact in node.keywords)

@@ -51,7 +51,7 @@ class ServerWeights:
         executor: Any,
         any_tp: bool = False,
         inherit: str | Sequence[str] = (),
-        layout: object = None,
+        layout: Keyspace | None = None,
     ) -> None:
         """`layout` describes the objects, if they are not as the workers hold them."""
         self.inheritance = Inheritance(inherit)

@@ -19,6 +19,7 @@ from vllm.v1.kv_offload.file_mapper import FileMapper
 
 from ...adapter.counters import counters
 from ...adapter.errors import log, never_raises, report_bug
+from ...adapter.identity import Keyspace
 from ...adapter.intercept import intercept, surviving
 from ...adapter.settings import Settings
 from ...adapter.state import State
@@ -46,8 +47,10 @@ class Guard:
         self._store.reach()
         # A chunk holds every worker's part. vLLM's own tier of files knows what decides their order.
         spec = self._tier.spec
-        layout = FileMapper.from_offloading_spec("", spec, spec.blocks_per_chunk, parallel_agnostic=any_tp).fields
-        layout |= {"model_name": None, "row": self._tier.block_size_bytes, "is_replicated": spec.replicated_layout}
+        fields = FileMapper.from_offloading_spec("", spec, spec.blocks_per_chunk, parallel_agnostic=any_tp).fields
+        layout = Keyspace().narrow(
+            fields=fields | {"model_name": None}, row=self._tier.block_size_bytes, is_replicated=spec.replicated_layout
+        )
         keys = {"any_tp": any_tp, "inherit": settings.inherit, "layout": layout}
         self._tracker = Tracker(config, settings.model_id, finish_method(settings), lambda tracked: None, False, **keys)
         self._tier.state = lambda: self._tracker.state.given_masters(self._store.is_any_available)
