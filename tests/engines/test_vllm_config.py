@@ -916,6 +916,25 @@ def test_one_scan_finds_a_nan_of_either_sign_in_any_layer(dtype, is_scattered, i
         layer[BLOCKS - 1] = 0
 
 
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
+def test_the_scan_knows_every_value(dtype):
+    values = torch.arange(-(2**15), 2**15).short().view(dtype)
+    joined = Joined([values[:, None]], len(values))
+    assert [_has_nan(joined, [page]) for page in range(len(values))] == values.isnan().tolist()
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float32])
+@pytest.mark.parametrize("view", [lambda it: it, lambda it: it.transpose(1, 2), lambda it: it[:, :, 1:]])
+def test_the_scan_reads_all_of_a_page_and_nothing_else(dtype, view):
+    memory = torch.ones(9, 3, 3, 23, dtype=dtype)
+    layers = list(map(view, memory))
+    joined = Joined(layers, 3)
+    for place in range(memory.numel()):
+        memory.view(-1)[place] = torch.nan
+        assert _has_nan(joined, [1]) == any(layer[1].isnan().any() for layer in layers)
+        memory.view(-1)[place] = 1
+
+
 @pytest.mark.parametrize("is_on_gpu", [False, True])
 @pytest.mark.parametrize("is_scattered", [False, True])
 def test_the_canary_dies_with_any_layer(is_scattered, is_on_gpu):

@@ -5,6 +5,7 @@
 mod buffers;
 mod client;
 mod errors;
+mod nans;
 mod queue;
 mod request;
 mod tensors;
@@ -17,6 +18,7 @@ mod _native {
     use crate::{
         buffers::{Span, copy_of, size_of},
         client::{Client, Location, Prefix},
+        nans::holds_nan,
         queue::{Call, Queue},
     };
 

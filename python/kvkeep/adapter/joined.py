@@ -2,12 +2,11 @@
 
 from __future__ import annotations
 
-import functools
+import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 
-import numpy as np
 import torch
 
 
@@ -18,6 +17,9 @@ class Joined:
         self.dtype, self.is_cpu, self.row_bytes = layers[0].dtype, layers[0].is_cpu, layers[0][0].nbytes
         self._layers, self._pages = layers, pages
         self._view = _View(layers, pages)
+        page = layers[0][0]
+        self._page_stride = layers[0].stride(0) * page.element_size()
+        self._offsets, self._run_bytes = runs_of(page.permute(sorted(range(page.dim()), key=page.stride, reverse=True)))
 
     def select(self, pages: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
         """A tensor of rows, and on the CPU the index of each page's row in each layer, page by page.
@@ -27,10 +29,10 @@ class Joined:
         view = self._current_view()
         return view.rows, view.first_rows.add(pages[:, None], alpha=view.rows_per_page).view(-1)
 
-    def words(self, pages: Iterable[int]) -> Iterator[np.ndarray]:
-        """For layers on the CPU: each page of them all, as signed integers. Evenly spaced layers are not copied."""
-        view = self._current_view()
-        return (view.words[page * view.rows_per_page :][view.layers] for page in pages)
+    def runs(self, pages: Iterable[int]) -> tuple[list[int], list[int], int]:
+        """Where these pages' bytes lie now, in no order: the layers' addresses, the offsets from each, and a length."""
+        offsets = [page * self._page_stride + offset for page in pages for offset in self._offsets]
+        return addresses_of(self._layers), offsets, self._run_bytes
 
     def _current_view(self) -> _View:
         """A program that frees a storage and then resizes it again gives it other memory."""
@@ -58,19 +60,22 @@ class _View:
         shape = (last_row // step + 1, *first.shape[1:])
         self.rows = first.new_empty(0).set_(memory, 0, shape, (step, *row_strides))
         self.rows_per_page = page_stride // step
-        first_rows = [offset // step for offset in offsets]
-        self.first_rows = torch.tensor(first_rows, device="cpu")
-        end, gap = max(first_rows) + 1, max(1, max(first_rows) // max(1, len(first_rows) - 1))
-        #: Picks page 0 of every layer from the rows.
-        self.layers = slice(0, end, gap) if first_rows == list(range(0, end, gap)) else first_rows
-
-    @functools.cached_property
-    def words(self) -> np.ndarray:
-        return np.asarray(self.rows.view(getattr(torch, f"int{8 * self.rows.element_size()}")))
+        self.first_rows = torch.tensor([offset // step for offset in offsets], device="cpu")
 
 
 def addresses_of(tensors: Iterable[torch.Tensor]) -> list[int]:
     return list(map(torch.Tensor.data_ptr, tensors))
+
+
+def runs_of(tensor: torch.Tensor) -> tuple[list[int], int]:
+    """The offsets of its contiguous runs, in row-major order, and their length. Both count bytes."""
+    width = tensor.element_size()
+    outer = list(zip(tensor.shape, tensor.stride(), strict=True))
+    length = 1
+    while outer and (outer[-1][0] == 1 or outer[-1][1] == length):
+        length *= outer.pop()[0]
+    offsets = itertools.product(*([i * stride for i in range(size)] for size, stride in outer))
+    return [sum(offset) * width for offset in offsets], length * width
 
 
 def join_alike(layers: Iterable[torch.Tensor], pages: int) -> list[Joined]:

@@ -16,7 +16,7 @@ from .. import Span
 from .counters import counters
 from .errors import never_raises
 from .identity import Unsupported
-from .joined import Joined
+from .joined import Joined, runs_of
 from .store import PLAIN_SAVE, SaveOptions, Store
 
 #: In place of the first page numbers of a load: this part is thrown away.
@@ -202,10 +202,5 @@ def _buffers(pages: Pages, objects: Sequence[Sequence[int]]) -> list[list[Span |
 
 def _runs(tensor: torch.Tensor) -> list[tuple[int, int, int]]:
     """The contiguous runs of page 0, as (address, bytes between pages, length)."""
-    width = tensor.element_size()
-    outer = list(zip(tensor.shape[1:], tensor.stride()[1:], strict=True))
-    length = 1
-    while outer and (outer[-1][0] == 1 or outer[-1][1] == length):
-        length *= outer.pop()[0]
-    offsets = itertools.product(*([i * stride for i in range(size)] for size, stride in outer))
-    return [(tensor.data_ptr() + sum(offset) * width, tensor.stride(0) * width, length * width) for offset in offsets]
+    offsets, length = runs_of(tensor[0])
+    return [(tensor.data_ptr() + offset, tensor.stride(0) * tensor.element_size(), length) for offset in offsets]

@@ -13,6 +13,7 @@ from typing import Any
 import torch
 from vllm import platforms
 
+from .._native import holds_nan
 from ..adapter.errors import never_raises, warn_once
 from ..adapter.joined import Joined, join_alike
 from ..adapter.tensors import peak
@@ -67,10 +68,8 @@ class Numbers:
 
 def _has_nan(layers: Joined, blocks: list[int]) -> bool:
     if layers.is_cpu and (infinity := _INFINITY.get(layers.dtype)):
-        # In place and as integers, this takes little longer than reading them, and a third of the time of a gather.
-        size = layers.dtype.itemsize
-        unsigned, negative_infinity = f"u{size}", infinity | 1 << (8 * size - 1)
-        return any(it.max() > infinity or it.view(unsigned).max() > negative_infinity for it in layers.words(blocks))
+        # In place, this takes little longer than reading them, and a quarter of the time of a gather.
+        return holds_nan(*layers.runs(blocks), layers.dtype.itemsize, infinity)
     rows, index = layers.select(torch.tensor(blocks, dtype=torch.int64, device="cpu"))
     # Indexing lacks kernels for 8-bit floats.
     rows = rows.view(torch.uint8) if layers.dtype.itemsize == 1 else rows
