@@ -11,6 +11,8 @@ from harness import wait_for
 from settings_review import assert_reviewed, variables_left_out
 from sglang.srt.arg_groups.arg_utils import record_fields
 from sglang.srt.environ import EnvField, Envs
+from sglang.srt.layers.linear import RowParallelLinear
+from sglang.srt.lora.layers import BaseLayerWithLoRA
 from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.mem_cache.device_pool_info import MambaStateBufferInfo
 from sglang.srt.mem_cache.hicache_storage import (
@@ -369,3 +371,23 @@ def test_the_ranks_weights_have_one_digest_at_any_parallelism_and_only_if_they_a
     for row in range(0, 128, 7):
         (changed := whole.clone())[1, row, 3] += 1
         assert merged_digests(changed, 4) not in (expected, None)
+
+
+@pytest.mark.parametrize(("ranks", "has_lora"), [(2, True), (3, False), (6, True)])
+def test_a_layers_digests_merge_behind_lora_and_over_three_ranks(ranks, has_lora):
+    """B2670: SGLang's wrapper for LoRA holds its layer's weight too."""
+
+    def merged(whole, ranks):
+        digests = []
+        for number, share in enumerate(whole.chunk(ranks, dim=1)):
+            torch.nn.Module.__init__(layer := object.__new__(RowParallelLinear))
+            layer.input_size, layer.input_size_per_partition = whole.shape[1], share.shape[1]
+            layer.weight = torch.nn.Parameter(share)
+            model = torch.nn.Sequential(BaseLayerWithLoRA(layer, None) if has_lora else layer)
+            digests.append(digest_each(pieces_of(model, model.state_dict(), Rank(number, ranks, 1))))
+        return merge(digests)
+
+    expected = merged(whole := torch.randn(4, 576), 1)
+    assert merged(whole, ranks) == expected
+    whole[-1, -1] += 1
+    assert merged(whole, ranks) not in (expected, None)

@@ -20,7 +20,7 @@ _MOST_PARTS = 8
 #: The attributes in which layers keep a rank's number, and the shape of its share of the weights.
 _SIZES = Harmless(
     "tp_* *_tp_* rank world_size *heads* *partition* *shard* *local* *replicas q_size k_size v_size kv_size",
-    "input_size output_size output_sizes output_slices output_ids",
+    "input_size output_size output_sizes output_slices output_ids lora_offsets max_out_dim max_qkv_out_dim",
 )
 _SWITCHES = ("do_tensor_parallel_all_gather",)
 

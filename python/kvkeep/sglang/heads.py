@@ -20,8 +20,8 @@ from sglang.srt.runtime_context import get_context
 
 from ..adapter.settings import Settings
 
-#: The pieces of a tensor that all ranks together hold, or a multiple of this if their number does not divide it.
-_PIECES = 16
+#: The most pieces of a tensor that all ranks together hold. Numbers of ranks that divide this get the same ones.
+_PIECES = 48
 #: Other tensors that are shared out: the dimension, and how many tensors are joined along it.
 _BY_NAME = {"w13_weight": (1, 2), "w2_weight": (2, 1), "w_kc": (0, 1), "w_vc": (0, 1), "sinks": (0, 1)}
 
@@ -66,7 +66,9 @@ def pieces_of(model: torch.nn.Module, tensors: dict[str, torch.Tensor], rank: Ra
     pieces: dict[str, torch.Tensor] = {}
     for name, tensor in tensors.items():
         path, _, attribute = name.rpartition(".")
-        cut = dict(_cut(modules.get(path), attribute.removesuffix("[0]"), tensor, rank))
+        # A wrapper for LoRA holds its layer's weight and bias too.
+        module = getattr(modules.get(path), "base_layer", modules.get(path))
+        cut = dict(_cut(module, attribute.removesuffix("[0]"), tensor, rank))
         is_covered = sum(piece.numel() for piece in cut.values()) == tensor.numel() and cut
         pieces |= {f"{name} {place}": piece for place, piece in cut.items()} if is_covered else {name: tensor}
     return pieces
