@@ -53,6 +53,21 @@ It was not built. A request that ends in between would need its save planned out
 
 **A fault found on the way.** `Joined` kept raw addresses. If a program resized the KV cache's storage, the canary noticed and was planted again, but saves and loads of scattered layers went on using the freed memory (B2460).
 
+## The scan in Rust
+
+NumPy read each block twice, once for each sign. `holds_nan` tests both in one pass. A layer's block is 4 KiB here, which is too short for the processor to prefetch.
+These are the medians of 100 scans of a cold MiB in a small program, in two runs at a load average of 150:
+
+| Order of reading | Microseconds |
+|---|---|
+| One layer after another | 201 to 210 |
+| Four layers side by side, 256 bytes of each | 161 to 165 |
+| **Eight layers, 128 bytes of each** | 148 to 153 |
+| One after another, with x86's prefetch of the next | 156 to 158 |
+| The same MiB again, from the processor's cache | 85 to 88 |
+
+`bench_steps.py` has not timed this scan, since its one run did not end within 200 s on that machine. The step itself is unchanged.
+
 ## The streaming load
 
 A staged load of 20 batches made 21 lookups, and now makes one (`test_pages.py` counts them). Its time was not measured, as only a GPU takes that path.

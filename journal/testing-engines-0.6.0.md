@@ -1,0 +1,54 @@
+# An independent test of the engines in 0.6.0
+
+A model that wrote none of these features ran this, from the manual and with its own scripts and prompts (model-run).
+
+## Method
+
+The model was SmolLM2-135M-Instruct in 32 bits, on CPUs. A server of one rank and one of three shared a cache of two groups, each with three masters and two nodes.
+Prompts were about 400 tokens of English, with a password at the start that the end asks for. The copies between a GPU and the host were the repository's stand-ins.
+
+The judge was plain transformers with no kvkeep, forced along the tokens that a server gave, so it could check random samples too. An answer passed if every log-probability was within 0.002,
+every greedy token was the judge's, and the server had loaded the expected tokens. Answers with no cache were within 0.00001.
+To plant wrong state, the saving server zeroed a thirtieth of each save's last object on its way to the cluster.
+
+## Results
+
+These are the largest differences from the judge. Most scenes ran once, in one direction.
+
+| Scene | vLLM 0.32's tier | vLLM 0.32, direct |
+|---|---|---|
+| One rank to three and back, a next turn, and a prompt that differs in one token | 0.00002 | 0.00002 |
+| Planted state, in each direction | Caught: 0.16 and 0.35 | Caught: 0.08 and 0.13 |
+| Another salt, or none | Missed, and the same salt hit | The same |
+| `max_offload_tokens` of 0 and 300, `lmcache.skip_save`, and the limits on loads | Held | Held |
+| Another LoRA adapter of the same name, the base model, and an adapter replaced in place | Right, and the same adapter hit under another name | Not run |
+| Other weights, with the host cache kept | Missed. Each set of weights then hit its own state | Not run |
+| Eight samples of one prompt, and four branches | 0.00003, and the prompt was loaded once | 0.00002, and once |
+| Seven prompts in too small a KV cache | 0.00002, with one preemption | 0.00002, with two |
+| 18 aborted requests, and what they left in the cluster | 0.00001 | Not run |
+| A node is killed | 0.00004, but no load from it had begun | 0.00001. It had sent 2.4 MB, and nine objects failed |
+| The router's question | 384 tokens, and 0 for another salt or adapter | 384, and 0 for another salt |
+
+**The tokens alone would not have shown the planted state.** All four planted answers had the right ones.
+
+**SGLang 1.0.2 did not share at all** between these servers, which had LoRA on ([B2670](bugs/b2670-sglang-with-lora-shared-only-at-equal-parallelism.md)). Its answers were right.
+After the fix both had one key space. Three ranks' state hit on one rank, within 0.00001. Planted state was loaded in each direction, and caught at 0.02.
+The base model and another adapter of the same name missed an adapter's state. Time ran out before that scene's control, and before SGLang's scenes of salts, weights, samples, aborts, preemption and a killed node.
+The sound hit from one rank to three was not seen either: the tester's `timeout` had ended the nodes, so nothing of that prompt was saved.
+
+The C example built as C and as C++, against a debug library, and loaded 8 of 8 blocks. Python read the same bytes, and another tenant missed.
+Three bad addresses each gave a clear error. With the cluster down it loaded nothing, and ended after 10 s.
+
+## Is 0.17 only rounding?
+
+In bfloat16 [a hit across parallelism](sharing-by-head.md) was 0.17 from a cold run, where the engine's own cache is 0.10. With the same model and ranks in 32 bits, such a hit is within 0.00002, and a cold run within 0.00001.
+Wrong state does not shrink with the precision: the planted fault stays at 0.08 or more in vLLM. So the 0.17 is rounding, unless a fault lies only in the layout of 16-bit kernels, which this did not run.
+It also means that a check in bfloat16 could miss a fault as large as the planted one.
+
+## Not reached, and the tester's mistakes
+
+The machine's load average was 120 to 210. `inherit`, the router's question across tenants, vLLM 0.36, and a node that dies in the middle of a tier's load were not run.
+
+- Freezing a node before the request, to kill it during the load, began no load from it. Slowing the nodes with `--bandwidth` worked.
+- One count of loaded tokens, in the tier's scene of weights, was spoilt by a second script on the same server. Its answer was right.
+- A cluster whose folders had been copied to another disk refused to start, as it should.
