@@ -275,6 +275,7 @@ impl Save {
             beside: self.chain.beside.map(Box::new),
             will_keep: self.keep.is_some(),
             great_depths: indexes.iter().filter_map(|&index| self.chain.great_depth(index)).collect(),
+            rack: cx.rack,
             names_gaps: true,
             is_renewable: cx.renewals.is_some(),
             counts_on_parent: indexes[0] == 0 && self.chain.parent().is_some_and(|it| cx.chain_ends.contains(it)),

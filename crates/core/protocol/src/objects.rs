@@ -268,6 +268,9 @@ pub struct Reserve {
     /// A [`Renew`] may start the time to live again. Masters that don't know this, or may not log it yet, make it a hard limit.
     #[wire(added)]
     pub is_renewable: bool,
+    /// Where the writer stands. A new chain goes there, unless that rack has had more than its share.
+    #[wire(added)]
+    pub rack: RackId,
 }
 
 /// A block of another chain, which may not be stored yet, or ever.
@@ -308,6 +311,7 @@ impl Reserve {
             names_gaps: false,
             counts_on_parent: false,
             is_renewable: false,
+            rack: RackId::NONE,
         }
     }
 }

@@ -17,7 +17,7 @@ pub fn parse_rack(label: &str) -> Result<Option<String>, BadRack> {
 }
 
 /// A hash of a label, by which a reader tells what is near. A collision only makes it prefer a far source.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
 pub struct RackId(u32);
 
 impl RackId {
@@ -30,6 +30,11 @@ impl RackId {
             label.bytes().fold(0x811c_9dc5, |hash: u32, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193))
         };
         label.filter(|label| !label.is_empty()).map_or(Self::NONE, |label| Self(hash(label)))
+    }
+
+    /// Whether both have labels, and those differ.
+    pub fn is_far(self, other: Self) -> bool {
+        self != other && self != Self::NONE && other != Self::NONE
     }
 
     pub fn is_near(self, other: Self) -> bool {

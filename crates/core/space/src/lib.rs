@@ -3,6 +3,7 @@
 mod by_length;
 mod free_map;
 mod headroom;
+mod leads;
 mod occupied;
 mod page;
 mod runs;
@@ -15,6 +16,7 @@ pub use headroom::{
     Headroom, Stalled, allowance, exceeds_allowance, extras_headroom, is_full, leaves_room_for_puts, longest_chain,
     room_for_copies,
 };
+pub use leads::Leads;
 pub use occupied::Occupied;
 pub use stripe::{Next, Stripe, WIDENING_BLOCKS, stripe_width};
 pub use turns::{Turns, counted_room, weight};

@@ -84,6 +84,19 @@ impl<Id: Copy + Ord + Hash> Turns<Id> {
         written.min().map(|(_, id)| id)
     }
 
+    /// Bytes over weight, for these disks together. `None` if none of them can be written.
+    pub(crate) fn mean_written(&self, ids: &[Id]) -> Option<f64> {
+        let disks = || ids.iter().filter_map(|id| self.disks.get(id));
+        let weight = Some(disks().map(|disk| disk.weight).sum::<f64>()).filter(|&weight| weight > 0.0)?;
+        Some(disks().map(|disk| disk.written * disk.weight).sum::<f64>() / weight)
+    }
+
+    /// Counts these disks as written by so much more, and starts newcomers at `clock`. Follow it with [`Self::set_disks`].
+    pub(crate) fn shift(&mut self, ids: &[Id], by: f64, clock: f64) {
+        ids.iter().for_each(|id| self.disks.get_mut(id).into_iter().for_each(|disk| disk.written += by));
+        self.clock = self.clock.max(clock);
+    }
+
     /// Notes a write. It is `in_turn` if it went to the first disk of [`Self::iter`] that suited it.
     pub fn take(&mut self, id: Id, bytes: u64, in_turn: bool, rng: &mut impl Rng) {
         let Some(disk) = self.disks.get_mut(&id) else { return };

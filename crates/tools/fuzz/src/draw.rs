@@ -61,6 +61,7 @@ impl Draw {
             names_gaps: false,
             counts_on_parent: false,
             is_renewable: false,
+            rack: Default::default(),
         }
     }
 

@@ -3,6 +3,7 @@
 mod drains;
 mod extras;
 mod reports;
+mod writers;
 
 use std::{collections::BTreeSet, ops::Range};
 

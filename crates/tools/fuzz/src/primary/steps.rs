@@ -99,6 +99,7 @@ fn save(world: &mut World, draw: &mut Draw) {
         names_gaps: false,
         counts_on_parent: false,
         is_renewable: false,
+        rack: Default::default(),
     };
     world.request(client, Request::Reserve(reserve));
 }
@@ -302,7 +303,7 @@ fn mount_nonsense(world: &mut World, draw: &mut Draw) {
 fn claim_load(world: &mut World, draw: &mut Draw) {
     let disk = draw.of(&[LYING_LENDER, LYING_NODE]);
     let mut gauge = || Gauge { rate: draw.number(), moved: draw.number(), queued: draw.number() };
-    let load = Load { send: gauge(), receive: gauge(), read: gauge(), write: gauge() };
+    let load = Load { send: gauge(), receive: gauge(), read: gauge(), write: gauge(), ..Load::default() };
     world.disks[disk].load = load;
 }
 

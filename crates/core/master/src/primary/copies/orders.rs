@@ -154,6 +154,11 @@ impl Copies {
         // The key may hold a later object by now.
         let replaced = replaced.filter(|&slot| cx.catalog.record(slot).object == copy.object);
         let (proposed, place) = ordered.hold.propose();
+        let rack_of = |disk| cx.catalog.namespace(disk).mounted.rack_id();
+        let source = ordered.sources.first().and_then(|&disk| cx.catalog.namespace_number(disk));
+        if source.is_some_and(|source| rack_of(source).is_far(rack_of(home))) {
+            metrics::counter!("kvkeep_master_cross_rack_bytes_total", "by" => "copy").increment(place.footprint());
+        }
         let (object, namespace, entry) = (copy.object, place.namespace, cx.out.open_entry());
         let made = match job.reason {
             Reason::Defragment => ObjectCommand::MoveCopy { name, object, place },

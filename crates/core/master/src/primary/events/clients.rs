@@ -113,6 +113,7 @@ impl Primary {
         if !held.all().is_empty() && !asked.is_confirmed {
             return self.reads.push(cx, Read::Reserve(asked));
         }
+        self.placement.note_rack(request.rack);
         if request.ttl_s > 0 {
             self.sweeps.log_clock(cx);
         }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kvkeep_catalog::{Catalog, NamespaceNumber};
+use kvkeep_protocol::RackId;
 use kvkeep_space::{Next, Stripe};
 
 use super::need::{NodeNumber, Prefer};
@@ -22,6 +23,8 @@ pub(super) struct Racks {
     by_label: BTreeMap<Option<String>, Rack>,
     /// Each one's nodes' disks that are neither dormant nor draining.
     disks: Vec<Vec<NamespaceNumber>>,
+    /// In the same order.
+    ids: Vec<RackId>,
     /// Whether any two disks that may hold objects differ in their labels, lent ones included.
     pub are_several: bool,
 }
@@ -44,6 +47,7 @@ impl Racks {
         for (number, (label, (disks, nodes))) in (0..).zip(members) {
             racks.by_label.insert(label.clone(), Rack { number, nodes: nodes.len() as u32 });
             racks.disks.push(disks);
+            racks.ids.push(RackId::of(label.as_deref()));
         }
         racks
     }
@@ -55,6 +59,10 @@ impl Racks {
 
     pub fn disks_in(&self, rack: Rack) -> &[NamespaceNumber] {
         self.disks.get(rack.number as usize).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn by_id(&self) -> impl Iterator<Item = (RackId, &[NamespaceNumber])> {
+        self.ids.iter().copied().zip(self.disks.iter().map(Vec::as_slice))
     }
 
     /// None of the lists is empty.
