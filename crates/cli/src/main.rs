@@ -142,12 +142,20 @@ fn version() -> String {
     format!("{VERSION} (commit {}, {})", kvkeep_version::COMMIT, Level::SUPPORTED)
 }
 
-fn run(command: Command) -> anyhow::Result<()> {
+/// A node's settings, from its command line and its file as that is now.
+fn node_args() -> anyhow::Result<kvkeep_node_server::Args> {
+    let (command, mut argv) = (settings::extend(Cli::command()), Vec::from_iter(env::args_os()));
+    argv.extend(settings::from_file(&command, &argv)?.flags.into_iter().map(Into::into));
+    let matches = command.try_get_matches_from(argv)?;
+    Ok(kvkeep_node_server::Args::from_arg_matches(matches.subcommand_matches("node").expect("it began as a node"))?)
+}
+
+fn run(command: Command, file: &settings::FileSettings) -> anyhow::Result<()> {
     match command {
         Command::Demo(args) => kvkeep_replay::demo(args),
         Command::Up(args) => up::run(args),
         Command::Master(args) => kvkeep_master_server::run(args),
-        Command::Node(args) => kvkeep_node_server::run(args, allocator::purge),
+        Command::Node(args) => kvkeep_node_server::run(args, allocator::purge, file.has_file().then_some(node_args)),
         Command::Init(args) => init::run(args),
         Command::Put(args) => objects::put(args),
         Command::Get(args) => objects::get(args),
@@ -208,7 +216,7 @@ fn main() -> ExitCode {
     meet_resource_limits();
     let _counters = kvkeep_telemetry::CounterLog::start();
     let serves = matches!(cli.command, Command::Master(_) | Command::Node(_));
-    let Err(error) = run(cli.command) else { return ExitCode::SUCCESS };
+    let Err(error) = run(cli.command, &file) else { return ExitCode::SUCCESS };
     let code = exit::code(&error);
     if code != 0 && serves {
         let error = settings::blame_file(error, &file);

@@ -46,6 +46,12 @@ pub struct FileSettings {
     pub flags: Vec<String>,
 }
 
+impl FileSettings {
+    pub fn has_file(&self) -> bool {
+        self.path != PathBuf::new()
+    }
+}
+
 /// The flags that the settings file adds to `argv`, if it names a server and a file.
 pub fn from_file(command: &Command, argv: &[OsString]) -> anyhow::Result<FileSettings> {
     // What is required may be in the file. Any other mistake is reported by the real parse.

@@ -425,6 +425,10 @@ pub struct Load {
     /// This disk's drive.
     pub read: Gauge,
     pub write: Gauge,
+    /// Bytes of bodies, as a mean over about the last day that its node has run. Nodes of 0.5.0 say zero.
+    #[wire(added)]
+    #[serde(default)]
+    pub written_a_day: u64,
 }
 
 /// One direction of a link or a drive, in bytes as they are stored.

@@ -2,7 +2,7 @@
 
 use std::{
     panic,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process,
     sync::{
         Arc, OnceLock, Weak,
@@ -15,16 +15,22 @@ use std::{
 use kvkeep_net::{Endpoint, Role, SecurityArgs};
 use kvkeep_protocol::{Address, GroupList, MAX_GROUPS, limits::HEARTBEAT, parse_rack};
 use kvkeep_units::{parse_duration, parse_rate, parse_size};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::{Config, DiskConfig, DiskProblem, DiskState, DiskStatus, Node};
 
 const WITNESS_DISK_BYTES: u64 = 1 << 20;
+/// A node with a settings file can take so many more disks than it started with. Each place costs the schedulers a little.
+const SPARE_PLACES: usize = 4;
+
+/// Reads the settings file again.
+pub type ReadAgain = fn() -> anyhow::Result<Args>;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
-    /// A disk file or block device to export. Repeat it for several. One that is missing or empty is formatted.
-    #[arg(long = "disk", value_name = "FILE", required = true)]
+    /// A disk file or block device to export. Repeat it for several. One that is missing or empty is formatted. With `=SIZE`,
+    /// such as =2TB, it has a size of its own. A SIGHUP makes the node take up a new list from its settings file.
+    #[arg(long = "disk", value_name = "FILE[=SIZE]", required = true)]
     disks: Vec<PathBuf>,
     /// The size of each disk, such as 1GiB. A smaller one is grown [default for a block device: all of it]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -73,6 +79,21 @@ pub struct Args {
     security: SecurityArgs,
 }
 
+impl Args {
+    fn disk_configs(&self) -> Vec<DiskConfig> {
+        let usual = self.disk_size.or(self.witness.then_some(WITNESS_DISK_BYTES));
+        let unsized_disk = |path: &PathBuf| DiskConfig { path: path.clone(), size: usual };
+        self.disks.iter().map(|path| with_own_size(path).unwrap_or_else(|| unsized_disk(path))).collect()
+    }
+}
+
+/// The size needs its unit, since a file may be called `disk=1`.
+fn with_own_size(text: &Path) -> Option<DiskConfig> {
+    let (path, size) =
+        text.to_str()?.rsplit_once('=').filter(|(_, size)| size.trim_end().ends_with(char::is_alphabetic))?;
+    Some(DiskConfig { path: path.trim_end().into(), size: Some(parse_size(size).ok()?) })
+}
+
 fn parse_label(text: &str) -> Result<String, &'static str> {
     if (1..=255).contains(&text.len()) { Ok(text.to_owned()) } else { Err("expected 1 to 255 bytes") }
 }
@@ -89,7 +110,7 @@ fn parse_bandwidth(text: &str) -> Result<u64, String> {
 
 /// Serves until SIGINT or SIGTERM, or until every disk has stopped for good. `purge` has the allocator give back the
 /// scratch space of the indexes' load.
-pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
+pub fn run(args: Args, purge: fn(), read_again: Option<ReadAgain>) -> anyhow::Result<()> {
     // The parser's own check would count a variable that is set to false.
     if args.witness && args.write_budget.is_some() {
         clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, "--write-budget cannot be used with --witness\n")
@@ -105,6 +126,10 @@ pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, interrupted.clone())?;
     }
+    let hung_up = Arc::new(AtomicBool::new(false));
+    if read_again.is_some() {
+        signal_hook::flag::register(SIGHUP, hung_up.clone())?;
+    }
 
     let (groups, group) = (GroupList::join(&args.masters)?, usize::from(args.group));
     let masters = groups.line(group);
@@ -118,12 +143,12 @@ pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
         let node = watched.get().and_then(Weak::upgrade);
         node.is_some_and(|node| !node.is_opening() && is_ready(&Vec::from_iter(node.disks().iter().map(|it| it.state))))
     })?;
-    let size = args.disk_size.or(args.witness.then_some(WITNESS_DISK_BYTES));
     let node = Arc::new(Node::start(Config {
         local_cache: None,
         endpoint: endpoint.clone(),
         masters: masters.addresses,
-        disks: args.disks.into_iter().map(|path| DiskConfig { path, size }).collect(),
+        disks: args.disk_configs(),
+        spare_places: if read_again.is_some() { SPARE_PLACES } else { 0 },
         listen: Some(args.listen.to_string()),
         advertise: args.advertise,
         host: args.host,
@@ -142,6 +167,12 @@ pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
         let stopped: Option<Vec<_>> = node.disks().into_iter().map(why_stopped).collect();
         if let Some(error) = stopped.filter(|_| !is_opening).and_then(|mut errors| errors.pop()) {
             return Err(error.into());
+        }
+        if let Some(read_again) = read_again.filter(|_| hung_up.swap(false, Relaxed)) {
+            match read_again().and_then(|args| Ok(node.set_disks(args.disk_configs())?)) {
+                Ok(()) => tracing::info!("took up the list of disks; other settings need a restart"),
+                Err(error) => tracing::error!("can't take up the list of disks: {error:#}"),
+            }
         }
         node.report_problems();
         thread::sleep(HEARTBEAT / 2);

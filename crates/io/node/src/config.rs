@@ -18,6 +18,8 @@ pub struct Config {
     pub endpoint: Endpoint,
     pub masters: Vec<Address>,
     pub disks: Vec<DiskConfig>,
+    /// How many more disks it can take while it runs.
+    pub spare_places: usize,
     /// A worker's local cache, to serve to its tenant's other workers.
     pub local_cache: Option<ServedCache>,
     /// `host:port`. The default is a free port on the interface that leads to the masters.
@@ -53,6 +55,7 @@ impl Config {
             endpoint,
             masters,
             disks,
+            spare_places: 0,
             local_cache: None,
             listen: None,
             advertise: None,

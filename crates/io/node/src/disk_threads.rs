@@ -54,6 +54,11 @@ impl DiskThreads {
         self.state().queue.measure(self.now(), direction)
     }
 
+    /// For another disk, once the last one's I/O has ended.
+    pub fn reopen(&self) {
+        self.state().closed = false;
+    }
+
     /// Lets the threads leave as soon as they are idle.
     pub fn close(&self) {
         self.state().closed = true;

@@ -1,9 +1,8 @@
-//! A node's disks: opening them, and finding the address to serve them at.
+//! A node's disks: opening, adding and removing them, and finding the address to serve them at.
 
 use std::{
     mem,
     net::TcpListener,
-    path::PathBuf,
     process,
     sync::{Arc, Mutex, OnceLock, Weak, mpsc::Receiver},
     thread,
@@ -19,9 +18,9 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Config, DiskProblem, Error,
+    Config, DiskConfig, DiskProblem, Error,
     node::Server,
-    opening::{Opened, open_all},
+    opening::{Opened, Opener, await_first},
     read::Reading,
     shared::Shared,
     status::{DiskState, DiskStatus, status},
@@ -32,27 +31,48 @@ use crate::{
 /// Dropping it stops the node and unlocks its disks. In a forked child it does nothing, and every disk reads as failed.
 pub struct Node {
     served: Arc<OnceLock<Served>>,
-    host: String,
-    fates: Arc<[Fate]>,
+    fates: Arc<Fates>,
+    opener: Opener,
     process: u32,
     stage: Arc<Mutex<Stage>>,
 }
 
+/// By place. The stage's lock comes first.
+type Fates = Mutex<Vec<Fate>>;
+
 /// What has come of one of the disks that were given.
 struct Fate {
-    path: PathBuf,
-    /// Both are unset while it is being opened. A disk that was locked at first comes to have both.
-    refusal: OnceLock<Error>,
-    served: OnceLock<Weak<Volume>>,
+    disk: DiskConfig,
+    /// Until the settings no longer list it.
+    wanted: Option<Arc<()>>,
+    /// Both are unset while it is being opened. A disk that was refused at first comes to have both.
+    refusal: Option<Error>,
+    served: Option<Weak<Volume>>,
 }
 
+/// The disks that are being opened together, each by its place.
+type Attempts = Vec<(usize, DiskConfig, Weak<()>)>;
+
 impl Fate {
+    fn new(disk: &DiskConfig) -> Self {
+        Self { disk: disk.clone(), wanted: Some(Arc::default()), refusal: None, served: None }
+    }
+
+    fn attempt(&self, place: usize) -> (usize, DiskConfig, Weak<()>) {
+        (place, self.disk.clone(), self.wanted.as_ref().map(Arc::downgrade).unwrap_or_default())
+    }
+
+    /// A drive that hangs keeps its place's queue full, so the place is free only once its volume has gone.
+    fn has_left(&self) -> bool {
+        self.wanted.is_none() && self.served.as_ref().is_none_or(|it| it.strong_count() == 0)
+    }
+
     fn volume(&self) -> Option<Arc<Volume>> {
-        self.served.get()?.upgrade()
+        self.served.as_ref().filter(|_| self.wanted.is_some())?.upgrade()
     }
 
     fn is_opening(&self) -> bool {
-        self.refusal.get().is_none() && self.served.get().is_none()
+        self.wanted.is_some() && self.refusal.is_none() && self.served.is_none()
     }
 }
 
@@ -79,6 +99,14 @@ impl Stage {
             Self::Stopped => {}
         }
         Ok(added)
+    }
+
+    fn remove(&self, place: usize) {
+        match self {
+            Self::Unaddressed(volumes, _) => drop(volumes.take(place)),
+            Self::Serving(server, _) => server.remove(place),
+            Self::Stopped => {}
+        }
     }
 }
 
@@ -118,30 +146,32 @@ impl Node {
     pub fn start(config: Config) -> Result<Self, Error> {
         let listening = config.listen_address().map(|listen| bind(&config, listen)).transpose()?;
         let (copies, copy_orders) = tokio::sync::mpsc::unbounded_channel();
-        let volumes = Volumes::new(config.disks.len());
-        let (mut in_time, late) = open_all(&config, &volumes, &copies)?;
+        let volumes = Volumes::new(config.disks.len() + config.spare_places);
+        let opener =
+            Opener { config: config.clone(), queues: volumes.queues.iter().map(Arc::downgrade).collect(), copies };
+        let mut fates = Vec::from_iter(config.disks.iter().map(Fate::new));
+        let attempts = Attempts::from_iter(fates.iter().enumerate().map(|(place, fate)| fate.attempt(place)));
+        let late = opener.begin(attempts.clone())?;
+        let mut in_time = await_first(&late, fates.len());
         if in_time.iter().all(|(_, outcome)| outcome.is_err())
             && let Some((place, Err(problem))) = in_time.drain(..).next()
         {
             return Err(problem.at(&config.disks[place].path));
         }
         let stage = Stage::Unaddressed(volumes, copy_orders);
-        let fates: Arc<[_]> = config
-            .disks
-            .iter()
-            .map(|disk| Fate { path: disk.path.clone(), refusal: OnceLock::new(), served: OnceLock::new() })
-            .collect();
-        in_time.into_iter().for_each(|opened| settle(&stage, &fates, opened));
+        in_time.into_iter().for_each(|opened| settle(&stage, &mut fates, opened));
+        for fate in fates.iter().filter(|fate| fate.is_opening()) {
+            tracing::warn!("going on without a disk: {}", DiskProblem::Late.at(&fate.disk.path));
+        }
         let node = Self {
             served: Arc::default(),
-            host: config.host_label(),
-            fates,
+            fates: Arc::new(Mutex::new(fates)),
+            opener,
             process: process::id(),
             stage: Arc::new(Mutex::new(stage)),
         };
-        if node.volumes().count() < node.fates.len() {
-            let (stage, fates) = (Arc::downgrade(&node.stage), node.fates.clone());
-            thread::Builder::new().name("kvkeep-late".into()).spawn(move || settle_late(&stage, &fates, &late))?;
+        if node.volumes().count() < config.disks.len() {
+            node.settle_later(attempts, late)?;
         }
         node.report_problems();
         if let Some(listening) = listening {
@@ -156,6 +186,52 @@ impl Node {
             })?;
         }
         Ok(node)
+    }
+
+    /// Closes the disks that are no longer listed, and opens those that are new or were refused. The others go on as they are.
+    pub fn set_disks(&self, disks: Vec<DiskConfig>) -> Result<(), Error> {
+        let (stage, mut fates) = (self.stage.lock().unwrap(), self.fates.lock().unwrap());
+        for (place, fate) in fates.iter_mut().enumerate() {
+            let is_listed = disks.iter().any(|disk| disk.path == fate.disk.path);
+            let is_refused = fate.refusal.is_some() && fate.served.is_none();
+            if fate.wanted.take_if(|_| !is_listed || is_refused).is_some() && !is_listed {
+                tracing::info!(path = %fate.disk.path.display(), "closing a disk that is no longer listed");
+                stage.remove(place);
+            }
+        }
+        let (mut attempts, mut outcome) = (Attempts::new(), Ok(()));
+        for disk in &disks {
+            let place = fates.iter().position(Fate::has_left).unwrap_or(fates.len());
+            if fates.iter().any(|fate| fate.wanted.is_some() && fate.disk.path == disk.path) {
+                continue;
+            } else if place == self.opener.queues.len() {
+                outcome = Err(DiskProblem::NoPlace.at(&disk.path));
+                continue;
+            }
+            match fates.get_mut(place) {
+                Some(fate) => *fate = Fate::new(disk),
+                None => fates.push(Fate::new(disk)),
+            }
+            attempts.push(fates[place].attempt(place));
+        }
+        drop((stage, fates));
+        let opener = Opener { config: Config { disks, ..self.opener.config.clone() }, ..self.opener.clone() };
+        self.settle_later(attempts.clone(), opener.begin(attempts)?)?;
+        outcome
+    }
+
+    fn settle_later(&self, attempts: Attempts, outcomes: Receiver<Opened>) -> Result<(), Error> {
+        let (stage, fates) = (Arc::downgrade(&self.stage), self.fates.clone());
+        thread::Builder::new().name("kvkeep-late".into()).spawn(move || {
+            for opened in outcomes {
+                let Some(stage) = stage.upgrade() else { return };
+                let (stage, mut fates) = (stage.lock().unwrap(), fates.lock().unwrap());
+                if attempts.iter().any(|(place, _, wanted)| *place == opened.0 && wanted.strong_count() > 0) {
+                    settle(&stage, &mut fates, opened);
+                }
+            }
+        })?;
+        Ok(())
     }
 
     /// The address that clients dial, once it is known.
@@ -181,7 +257,7 @@ impl Node {
 
     /// Whether some disk has neither opened nor been refused yet.
     pub fn is_opening(&self) -> bool {
-        self.fates.iter().any(Fate::is_opening)
+        self.process == process::id() && self.fates.lock().unwrap().iter().any(Fate::is_opening)
     }
 
     /// Of those that have opened. Never waits for a disk.
@@ -200,17 +276,22 @@ impl Node {
 
     /// Has the disks that work tell the primary of those that did not open, or have stopped since.
     pub(crate) fn report_problems(&self) {
-        let problem = |fate: &Fate| match (fate.served.get(), fate.refusal.get()) {
-            (None, None) => Some(unusable(&self.host, &DiskProblem::Late.at(&fate.path))),
-            (None, Some(error)) => Some(unusable(&self.host, error)),
-            (Some(_), _) => Some(unusable(&self.host, &fate.volume()?.problem()?.at(&fate.path))),
+        let host = &self.opener.config.host_label();
+        let problem = |fate: &Fate| match (&fate.served, &fate.refusal) {
+            _ if fate.wanted.is_none() => None,
+            (None, None) => Some(unusable(host, &DiskProblem::Late.at(&fate.disk.path))),
+            (None, Some(error)) => Some(unusable(host, error)),
+            (Some(_), _) => Some(unusable(host, &fate.volume()?.problem()?.at(&fate.disk.path))),
         };
-        let problems: Vec<_> = self.fates.iter().filter_map(problem).take(Problem::MOST_PER_NODE).collect();
+        let problems =
+            Vec::from_iter(self.fates.lock().unwrap().iter().filter_map(problem).take(Problem::MOST_PER_NODE));
         self.volumes().for_each(|volume| volume.step(|node, now| node.set_problems(now, &problems)));
     }
 
     fn volumes(&self) -> impl Iterator<Item = Arc<Volume>> {
-        self.fates.iter().filter(|_| self.process == process::id()).filter_map(Fate::volume)
+        // In a forked child, one of the parent's threads may hold the lock for ever.
+        let listed = || Vec::from_iter(self.fates.lock().unwrap().iter().filter_map(Fate::volume));
+        (self.process == process::id()).then(listed).into_iter().flatten()
     }
 }
 
@@ -269,23 +350,13 @@ fn unusable(host: &str, error: &Error) -> Problem {
     Problem::new("disk_unusable", subject, format!("The node on {host} {error}."))
 }
 
-fn settle(stage: &Stage, fates: &[Fate], (place, opened): Opened) {
-    let Fate { path, refusal, served } = &fates[place];
-    match opened.and_then(|volume| stage.add(place, volume)).map_err(|problem| problem.at(path)) {
-        Ok(volume) => _ = served.set(volume),
+fn settle(stage: &Stage, fates: &mut [Fate], (place, opened): Opened) {
+    let Fate { disk, refusal, served, .. } = &mut fates[place];
+    match opened.and_then(|volume| stage.add(place, volume)).map_err(|problem| problem.at(&disk.path)) {
+        Ok(volume) => *served = Some(volume),
         Err(error) => {
             tracing::error!("going on without a disk: {error}");
-            _ = refusal.set(error);
+            *refusal = Some(error);
         }
-    }
-}
-
-fn settle_late(stage: &Weak<Mutex<Stage>>, fates: &[Fate], late: &Receiver<Opened>) {
-    for fate in fates.iter().filter(|fate| fate.is_opening()) {
-        tracing::warn!("going on without a disk: {}", DiskProblem::Late.at(&fate.path));
-    }
-    for opened in late {
-        let Some(stage) = stage.upgrade() else { return };
-        settle(&stage.lock().unwrap(), fates, opened);
     }
 }

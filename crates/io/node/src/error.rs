@@ -40,6 +40,13 @@ pub enum DiskProblem {
     NoSpace(u64),
     #[error("its file system can't reserve space, since it has no fallocate; use ext4, XFS or a raw block device")]
     NoFallocate,
+    #[error(
+        "it is missing, and its drive seems not to be mounted. Mount the drive, or if the file does belong on the file system at \
+         {}, make an empty one", .0.display()
+    )]
+    NotMounted(PathBuf),
+    #[error("the node has as many disks as it can take without a restart")]
+    NoPlace,
     #[error("there is no such device")]
     NoDevice,
     #[error("the device is in use: it is mounted, or another program or node has it open")]
@@ -63,6 +70,17 @@ pub enum DiskProblem {
 }
 
 impl DiskProblem {
+    /// Whether another process has the disk.
+    pub(crate) fn is_lock(&self) -> bool {
+        matches!(self, Self::Locked | Self::DeviceInUse)
+    }
+
+    /// Whether its drive is not there yet.
+    pub(crate) fn is_absence(&self) -> bool {
+        matches!(self, Self::NotMounted(_) | Self::NoDevice)
+            || matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::NotFound)
+    }
+
     pub(crate) fn at(self, path: impl Into<PathBuf>) -> Error {
         Error::Disk { path: path.into(), problem: self }
     }

@@ -345,9 +345,8 @@ impl DiskFile {
 /// The absolute path, with a second slash after its file system's mount point. A node whose drive is not mounted may make a
 /// new file at the usual path, and the status should go on asking for the drive.
 pub(crate) fn path_with_mount_point(path: &Path) -> io::Result<String> {
-    let (path, device) = (std::path::absolute(path)?, fs::metadata(path)?.dev());
-    let is_on_device = |folder: &&Path| fs::metadata(folder).is_ok_and(|found| found.dev() == device);
-    let mount_point = path.ancestors().take_while(is_on_device).last().unwrap_or(&path);
+    let path = std::path::absolute(path)?;
+    let mount_point = crate::mount_points::mount_point(&path)?;
     Ok(format!("{}//{}", mount_point.display(), path.strip_prefix(mount_point).expect("it is an ancestor").display()))
 }
 

@@ -61,7 +61,7 @@ impl Server {
         // With no disk it only serves a local cache, which the masters know nothing of.
         let has_disks = shared.volumes.places() > 0;
         let threads =
-            LaneThreads::start(if has_disks { THREADS_PER_DISK * shared.volumes.places() } else { SERVING_THREADS })?;
+            LaneThreads::start(if has_disks { THREADS_PER_DISK * config.disks.len() } else { SERVING_THREADS })?;
         let inside = threads.handle().enter();
         listener.set_nonblocking(true)?;
         let (listener, spawner) = (listener.try_map(TryInto::try_into)?, threads.spawner());
@@ -82,7 +82,7 @@ impl Server {
         let running = Some((shared, links, heartbeat, threads));
         let node = Self { process: process::id(), running, heard };
         let shared = node.shared().expect("it was just started");
-        shared.volumes.iter().try_for_each(start_threads)?;
+        shared.volumes.iter().try_for_each(|volume| start_threads(&volume))?;
         Ok(node)
     }
 
@@ -97,6 +97,13 @@ impl Server {
             volume.step(|node, now| node.on_master(now, connection, announcement.clone()));
         }
         Ok(())
+    }
+
+    /// Stops serving a disk. Its file is closed once the transfers that are under way have ended.
+    pub fn remove(&self, place: usize) {
+        let Some(volume) = self.shared().and_then(|shared| shared.volumes.take(place)) else { return };
+        volume.close();
+        publish_disk(DiskStatus { state: DiskState::Mounting, objects: 0, ..status(&volume) });
     }
 
     pub fn shared(&self) -> Option<&Arc<Shared>> {
@@ -116,9 +123,9 @@ impl Drop for Server {
         heartbeat.unpark();
         shared.volumes.iter().for_each(|volume| volume.close());
         drop(threads);
-        // Being the last owner means that the files are unlocked when this returns.
+        // Being the last owner means that the files are unlocked when this returns. Each volume that is listed counts once more.
         let deadline = Instant::now() + STOP_WAIT;
-        let in_use = || Arc::strong_count(&shared) > 1 || shared.volumes.iter().any(|one| Arc::strong_count(one) > 1);
+        let in_use = || Arc::strong_count(&shared) > 1 || shared.volumes.iter().any(|one| Arc::strong_count(&one) > 2);
         while in_use() && Instant::now() < deadline {
             thread::sleep(Duration::from_millis(1));
         }
@@ -126,7 +133,7 @@ impl Drop for Server {
 }
 
 fn own_clusters(shared: &Shared) -> Disks {
-    let in_use = |volume: &Arc<Volume>| volume.step(|node, _| node.cluster().filter(|_| node.stopped().is_none()));
+    let in_use = |volume: Arc<Volume>| volume.step(|node, _| node.cluster().filter(|_| node.stopped().is_none()));
     shared.volumes.iter().filter_map(in_use).collect()
 }
 
@@ -146,7 +153,7 @@ fn on_link_event(shared: &Arc<Shared>, heard: &Mutex<Heard>, links: &LinkSender,
     match event {
         LinkEvent::Up(_) => {
             heard.links = Some(links.clone());
-            shared.volumes.iter().for_each(|volume| link_up(volume, links));
+            shared.volumes.iter().for_each(|volume| link_up(&volume, links));
         }
         LinkEvent::Message(connection, message @ FromMaster::Node(namespace, _)) => {
             let Ok(volume) = shared.volume(namespace) else { return };
@@ -189,7 +196,7 @@ fn keep_beating(connections: &Arc<Connections>) {
         if Instant::now() >= next_measurement {
             next_measurement = Instant::now() + HEARTBEAT * 3 / 4;
             for (place, load) in connections.turns.measure(shared).into_iter().enumerate() {
-                shared.volumes.get(place).inspect(|volume| volume.step(|node, _| node.set_load(load)));
+                shared.volumes.get(place).inspect(|volume| volume.set_load(load));
             }
         }
         let waits = shared.volumes.iter().map(|volume| {
@@ -214,10 +221,12 @@ fn publish_gauges(connections: &Connections) {
     gauge!("kvkeep_node_connections").set(connections.count() as f64);
     gauge!("kvkeep_node_cache_bytes").set(shared.cache.bytes() as f64);
     gauge!("kvkeep_node_transfers").set(connections.turns.transfers() as f64);
-    for DiskStatus { namespace, state, objects, .. } in shared.volumes.iter().map(|volume| status(volume)) {
-        let labels = [("namespace", namespace.to_string())];
-        gauge!("kvkeep_node_objects", &labels).set(objects as f64);
-        gauge!("kvkeep_node_disk_open", &labels).set(u8::from(state == DiskState::Open));
-        gauge!("kvkeep_node_disk_failing", &labels).set(u8::from(state == DiskState::Failing));
-    }
+    shared.volumes.iter().for_each(|volume| publish_disk(status(&volume)));
+}
+
+fn publish_disk(DiskStatus { namespace, state, objects, .. }: DiskStatus) {
+    let labels = [("namespace", namespace.to_string())];
+    gauge!("kvkeep_node_objects", &labels).set(objects as f64);
+    gauge!("kvkeep_node_disk_open", &labels).set(u8::from(state == DiskState::Open));
+    gauge!("kvkeep_node_disk_failing", &labels).set(u8::from(state == DiskState::Failing));
 }

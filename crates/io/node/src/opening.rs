@@ -3,7 +3,8 @@
 use std::{
     cmp::Reverse,
     collections::BTreeSet,
-    io,
+    io, mem,
+    path::PathBuf,
     sync::{Arc, Mutex, Weak, mpsc},
     thread,
     time::{Duration, Instant},
@@ -21,15 +22,15 @@ use crate::{
     Config, DiskConfig, DiskProblem,
     disk_threads::DiskThreads,
     file::{DiskFile, path_with_mount_point},
+    mount_points,
     system::random_id,
     volume::{CopyQueue, Volume},
-    volumes::Volumes,
 };
 
 /// Once one disk has opened, a start waits this long for the others.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-const RETRY_LOCKED_AFTER: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// A drive needs several reads in flight, however few the cores are. Beyond the second, the drive sets the pace.
 const LOADING_THREADS: (usize, usize) = (4, 16);
@@ -37,23 +38,64 @@ const LOADING_THREADS: (usize, usize) = (4, 16);
 /// A disk's place, and what came of it.
 pub(crate) type Opened = (usize, Result<Arc<Volume>, DiskProblem>);
 
-/// Gives the disks that were in time, the most recently written first, and where the others will come.
-pub(crate) fn open_all(
-    config: &Config,
-    volumes: &Volumes,
-    copies: &CopyQueue,
-) -> io::Result<(Vec<Opened>, mpsc::Receiver<Opened>)> {
-    let (sender, outcomes) = mpsc::channel();
-    for (place, queue) in volumes.queues.iter().map(Arc::downgrade).enumerate() {
-        let (config, copies, sender) = (config.clone(), copies.clone(), sender.clone());
-        thread::Builder::new()
-            .name("kvkeep-open".into())
-            .spawn(move || open_when_free(&config, place, &queue, &copies, &sender))?;
+/// What opens a node's disks.
+#[derive(Clone)]
+pub(crate) struct Opener {
+    pub config: Config,
+    /// By place. They end with the node.
+    pub queues: Vec<Weak<DiskThreads>>,
+    pub copies: CopyQueue,
+}
+
+impl Opener {
+    /// Opens the disks that have these places, each for as long as its token lives. Gives where the outcomes will come.
+    pub fn begin(&self, disks: Vec<(usize, DiskConfig, Weak<()>)>) -> io::Result<mpsc::Receiver<Opened>> {
+        let ((sender, outcomes), others) = (mpsc::channel(), mount_points::of_existing(&self.config.disks)?);
+        for (place, disk, wanted) in disks {
+            let (opener, sender, others) = (self.clone(), sender.clone(), others.clone());
+            thread::Builder::new()
+                .name("kvkeep-open".into())
+                .spawn(move || opener.open_when_there(place, &disk, &wanted, &others, &sender))?;
+        }
+        Ok(outcomes)
     }
-    drop(sender);
+
+    /// A predecessor that was stopped while its drive hung keeps the lock until the drive answers, and a drive may be mounted
+    /// late. So such a disk is refused, and then tried again.
+    fn open_when_there(
+        &self,
+        place: usize,
+        disk: &DiskConfig,
+        wanted: &Weak<()>,
+        others: &[PathBuf],
+        outcomes: &mpsc::Sender<Opened>,
+    ) {
+        let (mut was_locked, mut said) = (false, None);
+        while let Some(queue) = self.queues[place].upgrade()
+            && wanted.strong_count() > 0
+            && (!was_locked || disk.path.exists())
+        {
+            let open = |()| open(&self.config, disk, queue, self.copies.clone()).map(Arc::new);
+            let outcome = mount_points::check(&disk.path, others).and_then(open);
+            let passing = outcome.as_ref().err().filter(|it| it.is_lock() || it.is_absence());
+            was_locked = passing.is_some_and(DiskProblem::is_lock);
+            let before = mem::replace(&mut said, passing.map(ToString::to_string));
+            if said.is_none() || said != before {
+                _ = outcomes.send((place, outcome));
+            }
+            if said.is_none() {
+                return;
+            }
+            thread::sleep(RETRY_AFTER);
+        }
+    }
+}
+
+/// Of the first so many places' disks, those that were in time, the most recently written first.
+pub(crate) fn await_first(outcomes: &mpsc::Receiver<Opened>, disks: usize) -> Vec<Opened> {
     let (mut in_time, mut deadline) = (Vec::<Opened>::new(), None::<Instant>);
     let time_left = |deadline: Option<Instant>| deadline.map_or(Duration::MAX, |deadline| deadline - Instant::now());
-    let mut awaited = BTreeSet::from_iter(0..volumes.places());
+    let mut awaited = BTreeSet::from_iter(0..disks);
     while !awaited.is_empty()
         && let Ok(opened) = outcomes.recv_timeout(time_left(deadline))
     {
@@ -63,32 +105,7 @@ pub(crate) fn open_all(
     }
     let recency = |volume: &Arc<Volume>| volume.step(|node, _| node.recency());
     in_time.sort_by_cached_key(|(place, volume)| (Reverse(volume.as_ref().ok().map(recency)), *place));
-    Ok((in_time, outcomes))
-}
-
-/// A predecessor that was stopped while its drive hung keeps the lock until the drive answers. So a locked disk is refused,
-/// and then tried again for as long as the node has its `queue`.
-fn open_when_free(
-    config: &Config,
-    place: usize,
-    queue: &Weak<DiskThreads>,
-    copies: &CopyQueue,
-    outcomes: &mpsc::Sender<Opened>,
-) {
-    let disk = &config.disks[place];
-    let mut was_locked = false;
-    while let Some(queue) = queue.upgrade().filter(|_| !was_locked || disk.path.exists()) {
-        let outcome = open(config, disk, queue, copies.clone()).map(Arc::new);
-        let is_locked = matches!(outcome, Err(DiskProblem::Locked | DiskProblem::DeviceInUse));
-        if !(is_locked && was_locked) {
-            _ = outcomes.send((place, outcome));
-        }
-        if !is_locked {
-            return;
-        }
-        was_locked = true;
-        thread::sleep(RETRY_LOCKED_AFTER);
-    }
+    in_time
 }
 
 fn open(config: &Config, disk: &DiskConfig, queue: Arc<DiskThreads>, copies: CopyQueue) -> Result<Volume, DiskProblem> {

@@ -71,7 +71,7 @@ impl Reading {
         read: &Read,
         bytes: u64,
     ) -> Result<Arc<Self>, Refusal> {
-        let volume = shared.volume(read.namespace)?.clone();
+        let volume = shared.volume(read.namespace)?;
         let reader = volume.unless_stalled(Direction::Read, |node, _| node.begin_read_of(peer, read, bytes))?;
         Ok(Arc::new(Self {
             buffers: shared.buffers.clone(),

@@ -62,7 +62,7 @@ impl Shared {
         self.volumes.places()
     }
 
-    pub fn volume(&self, namespace: NamespaceId) -> Result<&Arc<Volume>, Refusal> {
+    pub fn volume(&self, namespace: NamespaceId) -> Result<Arc<Volume>, Refusal> {
         self.volumes.get(self.drive(namespace)?).ok_or(Refusal::UnknownNamespace)
     }
 

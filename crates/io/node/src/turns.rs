@@ -188,6 +188,6 @@ impl Turns {
         let peak = self.peak_rate.load(Relaxed);
         self.peak_rate.store(if send.rate > 0 { send.rate } else { send.moved.max(peak - peak / 64) }, Relaxed);
         self.read_rates.iter().zip(&drives).for_each(|(rate, [read, _])| rate.store(read.rate, Relaxed));
-        drives.into_iter().map(|[read, write]| Load { send, receive, read, write }).collect()
+        drives.into_iter().map(|[read, write]| Load { send, receive, read, write, ..Load::default() }).collect()
     }
 }

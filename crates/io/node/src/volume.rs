@@ -4,7 +4,10 @@ use std::{
     io, mem,
     path::PathBuf,
     pin::pin,
-    sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock},
+    sync::{
+        Arc, Condvar, Mutex, MutexGuard, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -14,6 +17,7 @@ use kvkeep_protocol::{
     NamespaceId, Time,
     data::{Refusal, WriteReply},
     limits::HEARTBEAT,
+    mount::Load,
 };
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -21,7 +25,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{DiskProblem, disk_threads::DiskThreads, file::DiskFile, high_water, system::spawn};
+use crate::{DiskProblem, disk_threads::DiskThreads, file::DiskFile, high_water, system::spawn, wear::Wear};
 
 /// The longest that a writer waits for older I/O on its range.
 const DISK_WAIT: Duration = Duration::from_secs(30);
@@ -38,6 +42,9 @@ pub(crate) struct Volume {
     pub links: OnceLock<LinkSender>,
     copies: CopyQueue,
     started: Instant,
+    /// Bytes of bodies that `wear` has yet to count.
+    written: AtomicU64,
+    wear: Mutex<Wear>,
     state: Mutex<State>,
     /// Any change at all. Waiting for one is rare, and counted so that the common case makes no system call.
     changed: Condvar,
@@ -73,6 +80,8 @@ impl Volume {
             links: OnceLock::new(),
             copies,
             started: Instant::now(),
+            written: AtomicU64::new(0),
+            wear: Mutex::default(),
             state: Mutex::new(State { node, syncing: FxHashMap::default(), waiting_for_change: 0, closed: false }),
             changed: Condvar::new(),
             flush_wanted: Condvar::new(),
@@ -86,8 +95,17 @@ impl Volume {
 
     /// Runs an I/O of a body. A job takes its pin and gives it back itself, so a pin never waits for a peer.
     pub fn run(self: &Arc<Self>, direction: Direction, bytes: u64, job: impl FnOnce(&Self) + Send + 'static) {
+        if direction == Direction::Write {
+            self.written.fetch_add(bytes, Relaxed);
+        }
         let volume = self.clone();
         self.threads.run(direction, bytes, Box::new(move || job(&volume)));
+    }
+
+    /// For its next heartbeat.
+    pub fn set_load(&self, load: Load) {
+        let written_a_day = self.wear.lock().unwrap().bytes_a_day(self.now().0, self.written.swap(0, Relaxed));
+        self.step(|node, _| node.set_load(Load { written_a_day, ..load }));
     }
 
     fn now(&self) -> Time {

@@ -1,7 +1,7 @@
-//! A node's disks, by their places on its command line. One that is slow to open takes its place when it has.
+//! A node's disks, by their places. One that is slow to open, or is added later, takes its place when it has opened.
 
 use std::sync::{
-    Arc, OnceLock,
+    Arc, RwLock,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
@@ -17,7 +17,7 @@ pub(crate) struct Volumes {
 
 #[derive(Default)]
 struct Place {
-    volume: OnceLock<Arc<Volume>>,
+    volume: RwLock<Option<Arc<Volume>>>,
     /// A later copy of its disk has opened since.
     is_displaced: AtomicBool,
 }
@@ -34,21 +34,27 @@ impl Volumes {
 
     pub fn fill(&self, place: usize, volume: Arc<Volume>) {
         self.place_of(volume.namespace()).inspect(|&rival| self.places[rival].is_displaced.store(true, Relaxed));
-        assert!(self.places[place].volume.set(volume).is_ok(), "a disk opens once");
+        self.queues[place].reopen();
+        self.places[place].is_displaced.store(false, Relaxed);
+        assert!(self.places[place].volume.write().unwrap().replace(volume).is_none(), "a place has one disk");
     }
 
-    pub fn get(&self, place: usize) -> Option<&Arc<Volume>> {
-        self.places[place].volume.get()
+    pub fn take(&self, place: usize) -> Option<Arc<Volume>> {
+        self.places[place].volume.write().unwrap().take()
+    }
+
+    pub fn get(&self, place: usize) -> Option<Arc<Volume>> {
+        self.places[place].volume.read().unwrap().clone()
     }
 
     pub fn place_of(&self, namespace: NamespaceId) -> Option<usize> {
         self.places.iter().position(|place| {
-            place.volume.get().is_some_and(|volume| volume.namespace() == namespace)
+            place.volume.read().unwrap().as_ref().is_some_and(|volume| volume.namespace() == namespace)
                 && !place.is_displaced.load(Relaxed)
         })
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Arc<Volume>> {
-        self.places.iter().filter_map(|place| place.volume.get())
+    pub fn iter(&self) -> impl Iterator<Item = Arc<Volume>> {
+        (0..self.places()).filter_map(|place| self.get(place))
     }
 }

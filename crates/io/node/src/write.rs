@@ -61,7 +61,7 @@ struct Gathered {
 
 impl Admitted {
     pub fn new(shared: &Arc<Shared>, owner: &Principal, write: &Write, span: u32) -> Result<Arc<Self>, Refusal> {
-        let volume = shared.volume(write.grant.namespace)?.clone();
+        let volume = shared.volume(write.grant.namespace)?;
         let writer = volume.unless_stalled(Direction::Write, |node, now| node.begin_write(now, owner, write))?;
         let (access, state) = (writer.access().clone(), State { writer: Some(writer), queued: VecDeque::new() });
         Ok(Arc::new(Self { shared: shared.clone(), volume, access, span, state: Mutex::new(state) }))

@@ -156,7 +156,7 @@ impl World {
             1 => Gauge { rate: 100, moved: self.rng.random_range(0..100), queued: 0 },
             _ => Gauge::default(),
         };
-        let mut load = Load { send: gauge(), receive: gauge(), read: gauge(), write: gauge() };
+        let mut load = Load { send: gauge(), receive: gauge(), read: gauge(), write: gauge(), ..Load::default() };
         // Few of these small objects are worth a copy, so one node in three is far behind with its reads.
         if self.rng.random_ratio(1, 3) {
             load.send = Gauge { rate: 100, moved: 100, queued: 100 };

@@ -114,6 +114,7 @@ fn combine(first: Load, second: Load, by: fn(Gauge, Gauge) -> Gauge) -> Load {
         receive: by(first.receive, second.receive),
         read: by(first.read, second.read),
         write: by(first.write, second.write),
+        written_a_day: second.written_a_day,
     }
 }
 
