@@ -33,6 +33,12 @@ pub(crate) struct Piece {
 }
 
 impl Piece {
+    /// Its part of a slot that has so many bytes.
+    pub fn bytes_of(&self, slot_bytes: u64) -> u64 {
+        let offset = |chunk| slot_bytes.min(u64::from(chunk) * kvkeep_protocol::limits::CHUNK_BYTES as u64);
+        self.range.map_or(slot_bytes, |range| offset(range.end) - offset(range.start))
+    }
+
     /// From a node or a peer.
     pub fn transfer(&self) -> Option<TransferId> {
         self.read.as_ref().map(|(id, _)| *id).or_else(|| self.referral.as_ref()?.transfer())

@@ -80,6 +80,10 @@ impl Tally {
         self.add(now, outcomes);
     }
 
+    pub fn read_from_afar(&mut self, now: Time, far_bytes: u64) {
+        self.add(now, Outcomes { far_bytes, ..Outcomes::default() });
+    }
+
     pub fn saved(&mut self, now: Time, answers: &[Answer]) {
         let mut outcomes = Outcomes::default();
         for answer in answers {

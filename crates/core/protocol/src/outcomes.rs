@@ -35,6 +35,10 @@ pub struct Outcomes {
     pub unsaved_blocks: u64,
     /// The missed blocks of which no master said in time whether they are stored.
     pub unanswered_blocks: u64,
+    /// Read from nodes in another rack than the client's, whether or not a load went on to use them.
+    #[wire(added)]
+    #[serde(default)]
+    pub far_bytes: u64,
     /// Offered, and found to be saved or being saved already.
     #[wire(added)]
     #[serde(default)]
@@ -78,6 +82,7 @@ impl AddAssign for Outcomes {
             (&mut self.local_bytes, more.local_bytes),
             (&mut self.peer_bytes, more.peer_bytes),
             (&mut self.node_bytes, more.node_bytes),
+            (&mut self.far_bytes, more.far_bytes),
             (&mut self.saved_blocks, more.saved_blocks),
             (&mut self.declined_blocks, more.declined_blocks),
             (&mut self.unsaved_blocks, more.unsaved_blocks),

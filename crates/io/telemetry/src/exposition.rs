@@ -23,6 +23,7 @@ const HELP: &[(&str, &str)] = &[
     ("master_refused_connections_total", "Connections turned away at the limit."),
     ("master_relayed_requests_total", "Requests that reached this master through a standby."),
     ("master_repeated_heartbeats_total", "Heartbeats repeated for a core thread that was held up."),
+    ("master_cross_rack_bytes_total", "Bytes that loads, saves and copies have moved between racks."),
     ("master_shed_requests_total", "Requests turned away under load."),
     ("net_credential_expiry_timestamp_seconds", "When this process's certificate expires."),
     ("net_cluster_file_reload_failures_total", "Readings of the cluster file that failed, and changed nothing."),

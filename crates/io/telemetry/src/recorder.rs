@@ -54,6 +54,7 @@ const RARE_ANYWHERE: &[Rare] = &[
 ];
 pub(crate) const RARE_ON_MASTERS: &[Rare] = &[
     ("kvkeep_consensus_snapshots_failed_total", "", &[]),
+    ("kvkeep_master_cross_rack_bytes_total", "by", &["load", "save", "copy"]),
     ("kvkeep_master_promotions_total", "", &[]),
     ("kvkeep_master_refused_connections_total", "", &[]),
     ("kvkeep_master_relayed_requests_total", "", &[]),

@@ -129,6 +129,7 @@ impl World {
         if self.plan.local_cache {
             machine.use_local_cache();
         }
+        machine.set_rack(self.rack_label(host).as_deref().filter(|_| self.plan.clients_name_racks));
         if self.renews(host) {
             machine.renew_ttls();
         }

@@ -106,6 +106,8 @@ pub struct Plan {
     pub shares_a_head: bool,
     /// With none, no host has a label. With some, a third of the faults strike a whole rack.
     pub racks: usize,
+    /// Whether clients name their racks, and so save there.
+    pub clients_name_racks: bool,
     /// Whether even the smallest object earns an extra copy when it is read.
     pub covers_all_reads: bool,
     /// Whether an operator rolls out releases meanwhile.
@@ -160,6 +162,7 @@ impl Plan {
             encrypts: false,
             shares_a_head: false,
             racks: 0,
+            clients_name_racks: false,
             covers_all_reads: false,
             upgrades: false,
             disks_per_node: any(rng, &[1, 1, 2, 4]),

@@ -25,6 +25,12 @@ fn racks_that_are_killed_frozen_cut_off_or_relabelled_break_no_promise() {
 }
 
 #[test]
+fn clients_that_save_in_their_own_racks_break_no_promise() {
+    let plan = |seed| Plan { clients_name_racks: true, ..Plan::from_seed(seed).in_racks() };
+    (0..80).into_par_iter().for_each(|seed| assert_eq!(run(plan(seed), &[]).violation, None, "seed {seed}"));
+}
+
+#[test]
 fn a_shared_head_is_copied_while_racks_come_and_go() {
     let plan = |seed| Plan { shares_a_head: true, ..Plan::from_seed(seed).in_racks() };
     let is_copied = |&seed: &u64| {

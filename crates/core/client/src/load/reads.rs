@@ -204,6 +204,9 @@ impl Load {
         if end > index {
             probe::reached("client: the head of a range arrived");
             let is_from_node = slot.pieces[0].read.is_some();
+            if slot.pieces[0].copy().is_some_and(|copy| copy.rack.is_far(cx.rack)) {
+                cx.tally.read_from_afar(cx.now, (end - index) as u64 * slot.stored.as_ref().map_or(0, |it| it.size));
+            }
             self.split(end);
             self.slots[index].has_used_node = is_from_node;
             self.all_pieces_arrived(cx, index);
@@ -229,6 +232,9 @@ impl Load {
         }
         let Err(failure) = result else {
             slot.has_used_node = true;
+            if copy.rack.is_far(cx.rack) {
+                cx.tally.read_from_afar(cx.now, slot.pieces[place].bytes_of(slot.bytes().expect("it was found")));
+            }
             return self.piece_arrived(cx, at);
         };
         if failure == Failure::Refused(Refusal::Unsupported) && slot.pieces[place].range.is_some() {

@@ -132,6 +132,7 @@ impl Master {
             self.out.reply(caller, Reply::Unsupported(why));
         } else if let Request::Report(outcomes) = request {
             let is_known = self.catalog().tenant_number(tenant).is_some();
+            metrics::counter!("kvkeep_master_cross_rack_bytes_total", "by" => "load").increment(outcomes.far_bytes);
             self.reports.add(is_known.then_some(tenant), *outcomes);
             self.clients.reported(caller.connection, *outcomes);
             if self.is_crowded && self.traffic.is_calm(&self.lookups) {
