@@ -90,6 +90,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A disk on {{ $labels.instance }} failed a {{ $labels.on }}."
+      - alert: KvkeepDriveWearsFast
+        expr: >-
+          kvkeep_namespace_written_bytes_per_day / kvkeep_namespace_capacity_bytes > 3
+          and kvkeep_namespace_write_budget_bytes_per_day == 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk {{ $labels.id }} on {{ $labels.host }} is written over {{ $value | humanize }} times a day. Set --write-budget to its drive's rating."
       - alert: KvkeepChecksumFailures
         expr: increase(kvkeep_node_checksum_failures_total[15m]) > 0
         labels: {severity: warning}

@@ -3,6 +3,7 @@
 mod backups;
 #[path = "../common/mod.rs"]
 mod common;
+mod drives;
 mod erasure;
 mod formats;
 mod hostile;

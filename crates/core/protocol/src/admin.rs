@@ -351,6 +351,14 @@ pub struct NamespaceStatus {
     #[wire(added)]
     #[serde(default)]
     pub unusable_beside: Vec<String>,
+    /// Its file or device, as its node last named that.
+    #[wire(added)]
+    #[serde(default)]
+    pub file: String,
+    /// The bytes that it may be written in a day.
+    #[wire(added)]
+    #[serde(default)]
+    pub write_budget: Option<u64>,
     /// It is a node's disk that has `departed` only by being away for long. Nothing has taken its place, so it stays a problem.
     #[wire(added)]
     #[serde(default)]
@@ -365,6 +373,11 @@ impl NamespaceStatus {
     /// Whether an operator counts it among the cluster's disks.
     pub fn is_expected(&self) -> bool {
         !self.departed || self.overdue
+    }
+
+    /// How often it is written over in a day, if its node has said.
+    pub fn drive_writes_a_day(&self) -> Option<f64> {
+        (self.load.written_a_day > 0).then(|| self.load.written_a_day as f64 / self.capacity.max(1) as f64)
     }
 
     /// A put that was granted before a drain began may still be saved on the disk.
@@ -398,6 +411,8 @@ impl NamespaceStatus {
             peak_load: Load::default(),
             seated: false,
             unusable_beside: Vec::new(),
+            file: String::new(),
+            write_budget: disk.write_budget,
             overdue: false,
         }
     }

@@ -236,6 +236,10 @@ fn describe_cluster(out: &mut Exposition, status: &ClusterStatus) {
     };
     each("kvkeep_namespace_capacity_bytes", "Bytes that can hold bodies.", |disk| disk.capacity);
     each("kvkeep_namespace_used_bytes", "Bytes in use.", |disk| disk.used);
+    each("kvkeep_namespace_written_bytes_per_day", "A mean over about a day.", |disk| disk.load.written_a_day);
+    each("kvkeep_namespace_write_budget_bytes_per_day", "Its --write-budget, or 0.", |disk| {
+        disk.write_budget.unwrap_or(0)
+    });
     each("kvkeep_namespace_serving", "1 if open and heard from.", |disk| disk.is_serving().into());
     each("kvkeep_namespace_writable", "1 if its disk takes writes.", |disk| disk.writable.into());
     each("kvkeep_namespace_ahead", "1 if it has seen history that the masters lack.", |disk| disk.ahead.into());

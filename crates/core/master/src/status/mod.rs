@@ -233,6 +233,7 @@ fn logged_status(namespace: &Namespace, slices: u64) -> NamespaceStatus {
             (false, false) => NamespaceState::Quarantined,
         },
         rack: mounted.labels.rack.clone(),
+        file: mounted.file(),
         generation: mounted.mount,
         used: usage.bytes,
         uncompressed: usage.uncompressed,
