@@ -89,6 +89,7 @@ fn a_drive_that_is_not_mounted_is_not_formatted_and_stops_no_other() {
     symlink(&drive, &mount_point).unwrap();
     list(&mut cluster, &[&other, &file]);
     cluster.start_all().unwrap();
+    cluster.wait_ready().unwrap();
     let id = serving(&cluster, &file).id;
 
     cluster.nodes[0].kill();

@@ -47,6 +47,6 @@ impl<Rack: Copy + Ord> Leads<Rack> {
     }
 
     pub fn takes_its_own(&self, rack: Rack) -> bool {
-        self.0.get(&rack).is_some_and(|it| it.1)
+        self.0.get(&rack).is_none_or(|it| it.1)
     }
 }

@@ -13,6 +13,8 @@ use rustc_hash::FxHashMap;
 const EMPTY_WEIGHT: f64 = 3.0;
 /// A disk with no time to spare keeps this part of its share, so that it goes on being measured.
 const LEAST_SHARE: f64 = 1.0 / 16.0;
+/// The clock stays this many fills behind the racks' level. Half of the disks are a little behind that, and are owed their turns.
+const MOST_LAG: f64 = 0.01;
 
 /// A disk's share of the writes, relative to the others'. `busy` is the used part of its drive or link, from 0 to 1.
 pub fn weight(capacity_bytes: u64, free_bytes: u64, busy: f64) -> f64 {
@@ -37,6 +39,8 @@ pub struct Turns<Id> {
     order: BTreeSet<(u64, Id)>,
     /// When the latest turn was due. A disk that was passed over for long earns no burst of turns.
     clock: f64,
+    /// Where newcomers start, if that is later. Writes that all stay in their racks are out of turn, and don't move the clock.
+    level: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,19 +56,20 @@ struct Disk {
 
 impl<Id> Default for Turns<Id> {
     fn default() -> Self {
-        Self { disks: FxHashMap::default(), order: BTreeSet::new(), clock: 0.0 }
+        Self { disks: FxHashMap::default(), order: BTreeSet::new(), clock: 0.0, level: 0.0 }
     }
 }
 
 impl<Id: Copy + Ord + Hash> Turns<Id> {
     /// Each with its [`weight`]. Those already known keep their place.
     pub fn set_disks(&mut self, disks: impl IntoIterator<Item = (Id, f64)>) {
-        let newcomer = Disk { written: self.clock, ..Disk::default() };
+        let start = self.clock.max(self.level);
+        let newcomer = Disk { written: start, ..Disk::default() };
         let disks = disks.into_iter().map(|(id, weight)| {
             let Disk { mut written, mut jitter, weight: before, .. } = *self.disks.get(&id).unwrap_or(&newcomer);
             // A disk that has been mended does not sit out the long turn that it took while it was slow.
-            if weight > before / LEAST_SHARE && written > self.clock {
-                (written, jitter) = (self.clock, 0.0);
+            if weight > before / LEAST_SHARE && written > start {
+                (written, jitter) = (start, 0.0);
             }
             // Writes out of turn count from here.
             (id, Disk { weight, written, jitter, due: written - jitter })
@@ -91,10 +96,10 @@ impl<Id: Copy + Ord + Hash> Turns<Id> {
         Some(disks().map(|disk| disk.written * disk.weight).sum::<f64>() / weight)
     }
 
-    /// Counts these disks as written by so much more, and starts newcomers at `clock`. Follow it with [`Self::set_disks`].
-    pub(crate) fn shift(&mut self, ids: &[Id], by: f64, clock: f64) {
+    /// Counts these disks as written by so much more, and starts newcomers at `level`. Follow it with [`Self::set_disks`].
+    pub(crate) fn shift(&mut self, ids: &[Id], by: f64, level: f64) {
         ids.iter().for_each(|id| self.disks.get_mut(id).into_iter().for_each(|disk| disk.written += by));
-        self.clock = self.clock.max(clock);
+        (self.level, self.clock) = (level, self.clock.max(level - MOST_LAG));
     }
 
     /// Notes a write. It is `in_turn` if it went to the first disk of [`Self::iter`] that suited it.
