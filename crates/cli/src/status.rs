@@ -178,7 +178,7 @@ fn render(status: &ClusterStatus, groups: &[GroupView], most_rows: usize) -> Str
         vec![master.address.to_string(), role.to_lowercase(), busy, version(&master.version)]
     }));
     let mut disks = vec![header(
-        "NAMESPACE ADDRESS HOST STATE MOUNT OBJECTS USED CAPACITY FULL LINK-OUT LINK-IN READS WRITES WEAR VERSION FILE",
+        "NAMESPACE ADDRESS HOST STATE MOUNT OBJECTS USED CAPACITY FULL LINK-OUT LINK-IN READS WRITES WEAR FILE VERSION",
     )];
     disks.extend(status.namespaces.iter().map(|disk| {
         let names = [disk.id.to_string(), disk.address.to_string(), disk.host.clone(), state(disk)];
@@ -189,8 +189,8 @@ fn render(status: &ClusterStatus, groups: &[GroupView], most_rows: usize) -> Str
             .chain(numbers)
             .chain([percent(disk.used, disk.capacity)])
             .chain(load)
-            .chain([disk.drive_writes_a_day().map_or("-".into(), |it| format!("{it:.2}/day")), version(&disk.version)])
-            .chain([Some(disk.file.clone()).filter(|it| !it.is_empty()).unwrap_or("-".into())])
+            .chain([disk.drive_writes_a_day().map_or("-".into(), |it| format!("{it:.2}/day"))])
+            .chain([Some(disk.file.clone()).filter(|it| !it.is_empty()).unwrap_or("-".into()), version(&disk.version)])
             .collect()
     }));
     let mut witnesses = witness_rows("WITNESS", status.witnesses.iter());

@@ -80,8 +80,9 @@ impl Tally {
         self.add(now, outcomes);
     }
 
-    pub fn read_from_afar(&mut self, now: Time, far_bytes: u64) {
-        self.add(now, Outcomes { far_bytes, ..Outcomes::default() });
+    /// It is reported with its load.
+    pub fn read_from_afar(&mut self, bytes: u64) {
+        self.unreported.far_bytes += bytes;
     }
 
     pub fn saved(&mut self, now: Time, answers: &[Answer]) {
@@ -107,8 +108,8 @@ impl Tally {
     }
 
     fn add(&mut self, now: Time, outcomes: Outcomes) {
-        if outcomes != Outcomes::default() {
-            self.unreported += outcomes;
+        self.unreported += outcomes;
+        if self.unreported != Outcomes::default() {
             self.report_at.get_or_insert(now + REPORT_PERIOD);
         }
     }

@@ -11,6 +11,19 @@ const MOST_LEAD: f64 = 0.1;
 /// A rack whose drives or links are busier than this, and than the others' by [`BUSIER`], takes only its share.
 const CALM: f64 = 0.35;
 const BUSIER: f64 = 1.25;
+/// The turns keep a lead of up to so many fills, or bytes a disk. Without that they could not even out the chains that they place themselves.
+const SLACK: f64 = 0.002;
+const SLACK_BYTES: f64 = 256e6;
+
+struct Measured<'a, Rack, Id> {
+    rack: Rack,
+    disks: &'a [Id],
+    /// In fills, as the turns have it, and with its earlier lead.
+    written: f64,
+    total: f64,
+    slack: f64,
+    busy: f64,
+}
 
 /// How far each rack has been written beyond its share. [`Turns`] must not see that, or a disk that joins or restarts would take
 /// all of its rack's writes until it had caught up.
@@ -31,18 +44,23 @@ impl<Rack: Copy + Ord> Leads<Rack> {
         busy: impl Fn(Id) -> f64,
     ) {
         let measure = |(rack, disks): (Rack, &'a [Id])| {
-            let (written, lead) = (turns.mean_written(disks)?, self.0.get(&rack).map_or(0.0, |it| it.0));
-            Some((rack, disks, written, lead, disks.iter().map(|&disk| busy(disk)).sum::<f64>() / disks.len() as f64))
+            let ((written, weight), lead) = (turns.means(disks)?, self.0.get(&rack).map_or(0.0, |it| it.0));
+            let busy = disks.iter().map(|&disk| busy(disk)).sum::<f64>() / disks.len() as f64;
+            Some(Measured { rack, disks, written, total: written + lead, slack: SLACK.min(SLACK_BYTES / weight), busy })
         };
         let racks = Vec::from_iter(racks.filter_map(measure));
-        let least = racks.iter().map(|&(_, _, written, lead, _)| written + lead).fold(f64::INFINITY, f64::min);
-        let level = racks.iter().map(|&(_, _, written, ..)| written).fold(0.0, f64::max);
-        let most_busy = CALM.max(BUSIER * racks.iter().map(|it| it.4).sum::<f64>() / racks.len() as f64);
+        let least = |of: fn(&Measured<_, _>) -> f64| racks.iter().map(of).fold(f64::INFINITY, f64::min);
+        let (least_written, least_total) = (least(|it| it.written), least(|it| it.total));
+        // What stays in the turns: the slack, and all that is beyond the limit.
+        let staying =
+            |it: &Measured<_, _>| (it.written - least_written).min(it.slack).max(it.total - least_total - MOST_LEAD);
+        let level = racks.iter().map(|it| it.written - staying(it)).fold(0.0, f64::max);
+        let most_busy = CALM.max(BUSIER * racks.iter().map(|it| it.busy).sum::<f64>() / racks.len() as f64);
         self.0.clear();
-        for (rack, disks, written, lead, busy) in racks {
-            let lead = written + lead - least;
-            turns.shift(disks, level + (lead - MOST_LEAD).max(0.0) - written, level);
-            self.0.insert(rack, (lead.min(MOST_LEAD), lead < MOST_LEAD && busy <= most_busy));
+        for it in &racks {
+            let lead = it.total - least_total;
+            turns.shift(it.disks, (level + staying(it) - it.written).max(0.0), level);
+            self.0.insert(it.rack, (lead - staying(it), lead < MOST_LEAD && it.busy <= most_busy));
         }
     }
 

@@ -89,11 +89,11 @@ impl<Id: Copy + Ord + Hash> Turns<Id> {
         written.min().map(|(_, id)| id)
     }
 
-    /// Bytes over weight, for these disks together. `None` if none of them can be written.
-    pub(crate) fn mean_written(&self, ids: &[Id]) -> Option<f64> {
+    /// Bytes over weight for these disks together, and their mean weight. `None` if none of them can be written.
+    pub(crate) fn means(&self, ids: &[Id]) -> Option<(f64, f64)> {
         let disks = || ids.iter().filter_map(|id| self.disks.get(id));
         let weight = Some(disks().map(|disk| disk.weight).sum::<f64>()).filter(|&weight| weight > 0.0)?;
-        Some(disks().map(|disk| disk.written * disk.weight).sum::<f64>() / weight)
+        Some((disks().map(|disk| disk.written * disk.weight).sum::<f64>() / weight, weight / disks().count() as f64))
     }
 
     /// Counts these disks as written by so much more, and starts newcomers at `level`. Follow it with [`Self::set_disks`].

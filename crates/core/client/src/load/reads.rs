@@ -205,7 +205,7 @@ impl Load {
             probe::reached("client: the head of a range arrived");
             let is_from_node = slot.pieces[0].read.is_some();
             if slot.pieces[0].copy().is_some_and(|copy| copy.rack.is_far(cx.rack)) {
-                cx.tally.read_from_afar(cx.now, (end - index) as u64 * slot.stored.as_ref().map_or(0, |it| it.size));
+                cx.tally.read_from_afar((end - index) as u64 * slot.stored.as_ref().map_or(0, |it| it.size));
             }
             self.split(end);
             self.slots[index].has_used_node = is_from_node;
@@ -233,7 +233,7 @@ impl Load {
         let Err(failure) = result else {
             slot.has_used_node = true;
             if copy.rack.is_far(cx.rack) {
-                cx.tally.read_from_afar(cx.now, slot.pieces[place].bytes_of(slot.bytes().expect("it was found")));
+                cx.tally.read_from_afar(slot.pieces[place].bytes_of(slot.bytes().expect("it was found")));
             }
             return self.piece_arrived(cx, at);
         };

@@ -34,7 +34,7 @@ fn a_block_that_waits_for_a_late_one_is_late_and_one_behind_a_gap_is_no_hit() {
     let blocks = Outcomes { loaded_blocks: 3, failed_blocks: 2, missed_blocks: 1, ..Outcomes::default() };
     assert_eq!(
         reports(&mut stage),
-        [(0, Outcomes { found_bytes: 500, on_time_bytes: 100, node_bytes: 300, ..blocks })]
+        [(0, Outcomes { found_bytes: 500, on_time_bytes: 100, node_bytes: 300, far_bytes: 400, ..blocks })]
     );
 }
 
