@@ -20,7 +20,7 @@ const KEYS_PER_REQUEST: usize = 4;
 
 pub(super) enum Read {
     /// Some key is held, so the answer may be that it exists.
-    Reserve(Reserving),
+    Reserve(Box<Reserving>),
     /// It may be of a reservation that is still waiting here.
     Abort(TenantId, Vec<(KeyDigest, ObjectId)>),
     Holder(Caller, Name),

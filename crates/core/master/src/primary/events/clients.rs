@@ -111,7 +111,7 @@ impl Primary {
         let held = cx.catalog.find_new(tenant, request.objects.iter().map(|run| run.keys()));
         // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
         if !held.all().is_empty() && !asked.is_confirmed {
-            return self.reads.push(cx, Read::Reserve(asked));
+            return self.reads.push(cx, Read::Reserve(Box::new(asked)));
         }
         self.placement.note_rack(request.rack);
         if request.ttl_s > 0 {
