@@ -12,6 +12,7 @@
 //! Lookups mark the copies on any disk whose share is lower, so readers prefer others. So one client's word may add a copy, and does nothing else to another client.
 
 use std::{
+    array,
     collections::{BTreeMap, BTreeSet},
     mem,
     time::Duration,
@@ -66,6 +67,8 @@ pub struct DiskHealth {
     ill: BTreeMap<NamespaceNumber, f64>,
     /// When each node that is about to stop last said so.
     stopping: BTreeMap<NamespaceNumber, Time>,
+    first_review: Option<Time>,
+    next_rates: Time,
     next_review: Time,
 }
 
@@ -213,19 +216,23 @@ impl DiskHealth {
     pub fn review(&mut self, now: Time, catalog: &Catalog) {
         self.reachability.review(now);
         self.stopping.retain(|_, &mut said| now - said < SILENT_AFTER);
+        // A new primary's first review comes before the heartbeats, and a disk may be slow already.
         if now < self.next_review {
+            if now < *self.first_review.get_or_insert(now) + PERIOD && now >= self.next_rates {
+                self.next_rates = now + HEARTBEAT;
+                self.find_usual_rates(&Nodes::of(catalog));
+            }
             return;
         }
         self.next_review = now + PERIOD;
         self.disks.retain(|_, disk| disk.heard.is_some_and(|at| now - at < LEASE));
         let nodes = Nodes::of(catalog);
         // A lender could make any rate look usual, so disks are compared only within their pool.
-        self.usual_rates.clear();
-        for (&lender, pool) in &nodes.pools {
+        self.find_usual_rates(&nodes);
+        for (lender, pool) in &nodes.pools {
             self.compare_tallies(now, pool, |disk| &mut disk.late_reads);
             self.compare_tallies(now, pool, |disk| &mut disk.late_heartbeats);
-            let usual_rates = std::array::from_fn(|part| self.compare_rates(now, pool, part));
-            self.usual_rates.insert(lender, usual_rates);
+            self.compare_rates(now, pool, self.usual_rates[lender]);
         }
         self.reachability.nodes = nodes;
         for disk in self.disks.values_mut().filter(|disk| disk.late_reads.symptom.is_over()) {
@@ -261,19 +268,27 @@ impl DiskHealth {
         }
     }
 
-    /// Gives the usual rate. It is the one that a quarter of the disks reach, so that any fewer than three quarters can be slow together.
-    fn compare_rates(&mut self, now: Time, pool: &BTreeMap<Address, Vec<NamespaceNumber>>, part: usize) -> u64 {
-        let rates = pool.values().flatten().filter_map(|number| Some(self.disks.get(number)?.parts[part].rate));
-        let mut rates = Vec::from_iter(rates.filter(|&rate| rate > 0));
-        rates.sort_unstable();
-        let usual_rate = rates.get(rates.len() * 3 / 4).copied().unwrap_or_default();
+    /// The usual rate is the one that a quarter of the disks reach, so that any fewer than three quarters can be slow together.
+    fn find_usual_rates(&mut self, nodes: &Nodes) {
+        let usual = |pool: &BTreeMap<_, Vec<_>>, part: usize| {
+            let rates = pool.values().flatten().filter_map(|number| Some(self.disks.get(number)?.parts[part].rate));
+            let mut rates = Vec::from_iter(rates.filter(|&rate| rate > 0));
+            rates.sort_unstable();
+            rates.get(rates.len() * 3 / 4).copied().unwrap_or_default()
+        };
+        let pools = nodes.pools.iter().map(|(&lender, pool)| (lender, array::from_fn(|part| usual(pool, part))));
+        self.usual_rates = pools.collect();
+    }
+
+    fn compare_rates(&mut self, now: Time, pool: &BTreeMap<Address, Vec<NamespaceNumber>>, usual_rates: [u64; 4]) {
         for number in pool.values().flatten() {
-            let Some(it) = self.disks.get_mut(number).map(|disk| &mut disk.parts[part]) else { continue };
-            it.usual_rate = usual_rate;
-            let shows = mem::take(&mut it.had_backlog) && it.ratio() < SLOW_BELOW;
-            it.symptom.note(now, shows);
+            let Some(disk) = self.disks.get_mut(number) else { continue };
+            for (part, usual_rate) in disk.parts.iter_mut().zip(usual_rates) {
+                part.usual_rate = usual_rate;
+                let shows = mem::take(&mut part.had_backlog) && part.ratio() < SLOW_BELOW;
+                part.symptom.note(now, shows);
+            }
         }
-        usual_rate
     }
 
     pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {

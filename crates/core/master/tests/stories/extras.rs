@@ -410,3 +410,20 @@ fn a_stopping_disk_gives_its_latest_saves_and_not_those_that_were_never_read() {
     stage.set_beating(&[0.into()], false);
     assert_eq!(stage.hits(960..1000), 40);
 }
+
+#[test]
+fn an_object_that_is_left_with_a_slow_copy_gets_another_before_the_silent_disks_lease_ends() {
+    let mut stage = nodes(3, |_| {});
+    put(&mut stage, CLIENT, 0..60);
+    read(&mut stage, 0..60);
+    stage.set_beating(&[0.into()], false);
+    read(&mut stage, 0..60);
+    assert_eq!(extras(&stage), 60, "a silent disk alone makes none");
+    (1..3).for_each(|disk| stage.node(disk).load.send = mount::Gauge { rate: 100_000_000, moved: 0, queued: 0 });
+    stage.pass_ms(1200);
+    stage.node(1).load.send = mount::Gauge { rate: 10_000_000, moved: 0, queued: 1_000_000 };
+    stage.pass_ms(400);
+    read(&mut stage, 0..60);
+    stage.set_beating(&[1.into()], false);
+    assert_eq!(stage.hits(0..60), 60);
+}

@@ -14,6 +14,7 @@ use std::{
 
 use kvkeep_catalog::{Amount, Catalog, Mounted, Name, NamespaceNumber, Slot};
 use kvkeep_eviction::{Candidates, Rank, Used};
+use kvkeep_namespace::Visibility;
 use kvkeep_protocol::{
     Level, TenantId, Time,
     limits::MAX_COPIES,
@@ -65,6 +66,8 @@ pub(in crate::primary) struct Extras {
     last_served: Option<NamespaceNumber>,
     /// The disks that are being covered, and until when.
     covered: BTreeMap<NamespaceNumber, Time>,
+    /// While any is covered, the disks that lookups leave out.
+    hidden: BTreeSet<NamespaceNumber>,
     /// The blocks from which a chain has gone on in another rack in this round.
     forks: BTreeSet<Name>,
     /// The objects that are about to lose their extras to a drain.
@@ -89,11 +92,13 @@ impl Extras {
     /// Copies this disk's lately read and saved objects at once, since it is slow, unreachable or about to restart. Call it again while that lasts.
     pub fn cover(&mut self, cx: &Context, disk: NamespaceNumber) {
         if self.covered.insert(disk, cx.now + COVER_LASTS).is_none() {
+            let mut list = self.candidates.remove(&disk).unwrap_or_else(|| Candidates::new(cx.catalog.hash_seed()));
             let worth = |name| {
                 let copies = cx.catalog.copies(cx.catalog.object_name(name));
-                only_copy(cx.catalog, copies).map(|slot| cx.ranking.view.worth(slot))
+                self.only_copy(cx.catalog, copies).map(|slot| cx.ranking.view.worth(slot))
             };
-            self.candidates_of(cx, disk).keep_promising(cx.now, worth);
+            list.keep_promising(cx.now, worth);
+            self.candidates.insert(disk, list);
             self.due.insert(disk);
         }
     }
@@ -115,10 +120,24 @@ impl Extras {
     }
 
     fn consider(&mut self, cx: &Context, name: Name, copies: impl Iterator<Item = Slot>) {
-        if let Some(slot) = only_copy(cx.catalog, copies) {
+        if let Some(slot) = self.only_copy(cx.catalog, copies) {
             self.candidates_of(cx, cx.catalog.namespace_of(slot))
                 .add(cx.now, name, || cx.ranking.view.worth_once_read(slot));
         }
+    }
+
+    /// If only one of these copies is on a disk that stays, and that is a node's. A silent disk usually returns, so its copy
+    /// counts, unless the other's disk is in trouble too.
+    fn only_copy(&self, catalog: &Catalog, copies: impl Iterator<Item = Slot>) -> Option<Slot> {
+        let present = copies.filter(|&slot| catalog.is_occupied(slot) && stays(disk_of(catalog, slot)));
+        let mut has_hidden = false;
+        let mut heard = present.filter(|&slot| {
+            let is_hidden = self.hidden.contains(&catalog.namespace_of(slot));
+            has_hidden |= is_hidden;
+            !is_hidden
+        });
+        let slot = heard.next().filter(|&slot| heard.next().is_none() && disk_of(catalog, slot).owner.is_none())?;
+        (!has_hidden || self.covered.contains_key(&catalog.namespace_of(slot))).then_some(slot)
     }
 
     /// A put has been stored. Most are never read, and so get an extra only if their disk must be covered soon.
@@ -170,6 +189,8 @@ impl Extras {
             self.consider(cx, name, cx.catalog.copies(name));
         }
         self.covered.retain(|_, &mut until| cx.now < until);
+        let disks = parts.namespaces.iter().take_while(|_| !self.covered.is_empty());
+        self.hidden = disks.filter(|(_, it)| matches!(it.visibility(), Visibility::Hidden)).map(|it| it.0).collect();
         self.candidates.retain(|&disk, it| !it.is_empty() && cx.catalog.get_namespace(disk).is_some());
         self.due.extend(self.candidates.keys());
         parts.evictions.shield_extras_of(self.covered.keys().copied().collect());
@@ -213,8 +234,7 @@ impl Copies {
         // They would take the room that they have just given up to a repair or a drain.
         let must_wait = self.jobs.queued(Queue::Repairs) > 0 || self.jobs.has_postponed();
         let has_time = parts.placement.loads.of(disk).reading < BUSY && !must_wait && self.extras.replaceable >= 0;
-        let (reason, places) =
-            if is_covered { (Reason::Cover(disk), COVERED_AT_ONCE) } else { (Reason::Read(disk), has_time.into()) };
+        let places = if is_covered { COVERED_AT_ONCE } else { has_time.into() };
         let worth = |cx: &Context, name| cx.catalog.copies(name).next().map_or(0.0, |it| cx.ranking.view.worth(it));
         while self.jobs.count(Queue::Extras(disk)) < places
             && self.extras.tries_left > 0
@@ -222,6 +242,8 @@ impl Copies {
         {
             self.extras.tries_left -= 1;
             let (name, batch) = (cx.catalog.object_name(best.name), REPLACED_AT_ONCE.min(1 + list.len()));
+            let is_popular = cx.catalog.copies(name).next().is_some_and(|it| cx.ranking.view.is_popular(it));
+            let reason = if is_covered { Reason::Cover { disk, is_popular } } else { Reason::Read(disk) };
             let has_time = |load: DiskLoad| load.reading < SATURATED && load.writing < SATURATED;
             match self.add_extra(cx, parts, name, reason, (best.worth, batch), has_time) {
                 Outcome::Ordered | Outcome::Needless => {}
@@ -263,7 +285,9 @@ impl Copies {
         let found = Found::of(catalog, parts.namespaces, name);
         // An object that lacks a copy is for repair to mend.
         let is_wanted = found.lasting.len() >= record.copies_asked()
-            && (is_relief || found.lasting.len() == 1)
+            && (is_relief
+                || found.lasting.len() == 1
+                || matches!(reason, Reason::Cover { .. }) && found.sources.len() == 1)
             && catalog.copies(name).count() < MAX_COPIES
             && !catalog.copies(name).any(|slot| parts.evictions.is_victim(slot))
             && !self.is_being_copied(name);
@@ -310,12 +334,6 @@ impl Copies {
 
 fn stays(disk: &Mounted) -> bool {
     !disk.is_dormant() && !disk.draining
-}
-
-/// If only one of these copies is on a disk that stays, and that is a node's.
-fn only_copy(catalog: &Catalog, copies: impl Iterator<Item = Slot>) -> Option<Slot> {
-    let mut present = copies.filter(|&slot| catalog.is_occupied(slot) && stays(disk_of(catalog, slot)));
-    present.next().filter(|&slot| present.next().is_none() && disk_of(catalog, slot).owner.is_none())
 }
 
 /// From this block backwards. It is empty if only one chain goes on from there, as when a conversation's rack was full.

@@ -43,8 +43,11 @@ pub(super) enum Reason {
     Read(NamespaceNumber),
     /// The same, since this disk is [saturated](super::relief).
     Relief(NamespaceNumber),
-    /// The same, since this disk is slow, unreachable or about to restart.
-    Cover(NamespaceNumber),
+    /// The same, since this disk is slow, unreachable or about to restart. A popular object's own loads would hold its copy up.
+    Cover {
+        disk: NamespaceNumber,
+        is_popular: bool,
+    },
 }
 
 /// Jobs of one queue share their places. The earlier queue goes first.
@@ -105,8 +108,8 @@ impl Reason {
             Self::Rebalance    => (Queue::Rebalancing,   Evicts::Never,     Payer::OldCopy, true),
             Self::Defragment   => (Queue::Defragmenting, Evicts::Never,     Payer::OldCopy, false),
             Self::Relief(disk) => (Queue::Relief(disk),  Evicts::Never,     Payer::Extras,  false),
-            Self::Cover(disk)  => (Queue::Extras(disk),  Evicts::Never,     Payer::Extras,  true),
             Self::Read(disk)   => (Queue::Extras(disk),  Evicts::Never,     Payer::Extras,  true),
+            Self::Cover { disk, is_popular } => (Queue::Extras(disk), Evicts::Never, Payer::Extras, !is_popular),
         };
         Rules { queue, evicts, payer, yields }
     }

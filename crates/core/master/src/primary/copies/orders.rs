@@ -222,7 +222,7 @@ impl Copies {
         room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
         match reason {
             Reason::Rebalance => self.rebalancing.moved(),
-            Reason::Read(source) | Reason::Cover(source) => self.extras.go_on(source),
+            Reason::Read(source) | Reason::Cover { disk: source, .. } => self.extras.go_on(source),
             _ => {}
         }
         match reason.rules().payer {
