@@ -24,3 +24,8 @@ These are single runs of a debug build, with a load average of 140 to 160, so th
 
 Of the announced roll's 3.8 lost points, 2.3 were blocks still being computed or saved, and 1.7 were loads that were cut short. Unannounced, 11.8 were cut short.
 An announced roll takes three times as long, which dilutes its share. In seconds of all traffic, loads that were cut short cost it 1.3, against 3.1.
+
+## A shorter stop
+
+A stopping disk gave up to 1,024 of its latest saves, most of which are never read. It now gives only [those that promise most of its hits](tracing-a-faults-losses.md).
+In the whole model on an idle machine, a roll of 16 nodes then took 100 s, of which they were away for 48, and had 99.0% on time. It had taken 260 s, with 99.6%. So in seconds of all traffic, both lost about one.

@@ -19,7 +19,7 @@ The source decides, since only it knows what waits for its link and drive. The p
 | Copies still get an eighth of the link | A repair must end on a saturated node too |
 | They stay out of the scheduler's turns and backlog | A copy that is held back would pass for a slow reader, and its wait for a full link |
 
-Copies for a keep, for relief and for a disk in trouble do not yield, since loads or a client wait for them. Nor does one that a lender makes, which the source takes for a tenant's load.
+Copies for a keep, for relief and of a popular object on a disk in trouble do not yield, since loads or a client wait for them. Nor does one that a lender makes, which the source takes for a tenant's load.
 The target's link carries only acknowledgements in the loads' direction, and its drive already puts reads before writes.
 
 ## Results

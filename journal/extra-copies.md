@@ -2,6 +2,8 @@
 
 This entry is model-written. The code is `primary/copies/extras.rs`, `primary/room/eviction/extras.rs` and, in `core/eviction`, `candidates.rs` and `extra_share.rs`.
 
+[A later trace](tracing-a-faults-losses.md) changed the share's start, which extras go, and what a disk in trouble gives.
+
 ## The problem
 
 A prefix ends at its first gap. With one copy, 0.5.0 had 96 to 97% of an LRU's hits on time through a lost node or rack, and 90 to 93% through a slow node.

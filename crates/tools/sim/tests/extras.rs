@@ -26,7 +26,8 @@ fn extras_break_no_promise_under_any_fault() {
         assert_eq!(report.violation, None, "seed {seed}");
     }
     for path in ["oracle: an extra copy was logged", "master: dropped an extra copy"] {
-        assert!(reports.iter().filter(|report| report.reached.contains_key(path)).count() > 60, "{path}");
+        let runs = reports.iter().filter(|report| report.reached.contains_key(path)).count();
+        assert!(runs > 60, "{path} in only {runs} runs");
     }
 }
 

@@ -389,7 +389,7 @@ fn a_prompt_loses_them_from_its_tail() {
         (0..50).map(|prompt| Vec::from_iter(keys(prompt).map(|key| count_copies(&mut stage, CLIENT, key, true))));
     let with_a_gap = Vec::from_iter(copies.filter(|it| !it.iter().rev().is_sorted()));
     let (held, made) = (extras(&stage), u128::from(stage.master.status().totals.copied));
-    assert!(held > 200 && made > held + 100, "{held} are left of {made}");
+    assert!(held > 200 && made > held + 50, "{held} are left of {made}");
     assert!(with_a_gap.len() <= 2, "{with_a_gap:?}");
 }
 
