@@ -264,7 +264,7 @@ def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, se
     lent = int((setup["local_cache_size"] or 0) / HIGH_WATERMARK) if setup["pool"] else 0
     if setup["local_cache_size"] and not lent:
         os.environ["MC_STORE_LOCAL_HOT_CACHE_SIZE"] = str(setup["local_cache_size"])
-        os.environ["MC_STORE_LOCAL_HOT_BLOCK_SIZE"] = str(setup["largest_block"])
+        os.environ["MC_STORE_LOCAL_HOT_BLOCK_SIZE"] = str(setup["hot_block_size"] or setup["largest_block"])
     store = connect(machine, NODE_PORT, master, lent)
     with open(setup["memory"], "r+b") as file:
         memory = mmap.mmap(file.fileno(), 0)
@@ -312,6 +312,7 @@ def main() -> None:
     # capacity, where they keep a head on time, and hints where eviction leaves gaps in long prefixes.
     parser.add_argument("--piece-seconds", type=float, default=math.inf, help="the recompute time of each get")
     parser.add_argument("--prefix-hints", action="store_true", help="have it evict a prefix's tail before its head")
+    parser.add_argument("--hot-block-size", type=int, help="the hot cache's slot, by default the largest block's bytes")
     parser.add_argument("--master-flag", action="append", default=[], help="added to mooncake_master's command line")
     parser.add_argument("--transport", choices=["hp_tcp", "tcp"], default=os.environ.get("PEER_TRANSPORT", "hp_tcp"))
     setup = vars(parser.parse_args()) | json.loads(sys.stdin.readline())
