@@ -69,6 +69,7 @@ benchmarks/capacity.py measure mooncake=22, -- --duration=30s --seed=9207 --tena
 
 By the elapsed time, it reached the limit of 120 s that it was given, where kvkeep's replay takes 72 s. Whether it was slow or stuck is not known, and it says nothing of Mooncake's capacity.
 It ran just before the two runs above, and nothing checked that all of its processes had ended. Repeat all three, with a longer limit.
+It was later found to be slow to start, and [was bracketed](mooncake.md#its-capacity-with-blocks-of-2-to-40-mb) between 19 and 22.
 
 ## The masters' saves
 
