@@ -9,6 +9,8 @@ up at once and take turns, so that a busy machine slows them alike. Every loaded
 | System | What it is | Options, after commas |
 |---|---|---|
 | kvkeep | From disk files, with TLS | clear, encrypt, streams=N, disks=N, masters=1, build=FOLDER |
+| asyncio, queue | The same, through `AsyncClient` or a `Queue` | The same |
+| c | The same, through the C library, which costs what Rust does. Its requests are built off the clock | library=FILE |
 | mooncake | From memory, in the clear. See peer.py | tcp, connections=N, workers=N |
 | valkey | From memory, in the clear, with a thread for each connection | connections=N |
 | bare | `kvkeep bench floor`: kvkeep's passes and nothing else. It only loads | streams=N |
@@ -21,6 +23,7 @@ caller's bytes, and `ratio` is the median of each call's time over the first sys
 from __future__ import annotations
 
 import argparse
+import asyncio
 import ctypes
 import importlib
 import json
@@ -28,6 +31,7 @@ import mmap
 import os
 import re
 import socket
+import struct
 import subprocess
 import sys
 import time
@@ -97,6 +101,72 @@ class Kvkeep:
         self.cache.remove_many(keys)
 
 
+class Asyncio(Kvkeep):
+    def __init__(self, cluster: dict[str, Any], words: Words, memory: Memory) -> None:
+        super().__init__(cluster, words, memory)
+        self.calls = importlib.import_module("kvkeep").AsyncClient(self.cache)
+        self.run = asyncio.new_event_loop().run_until_complete
+
+    def save(self, keys: list[str], slots: list[memoryview], addresses: list[int]) -> bool:
+        return {status.name for status in self.run(self.calls.save_prefix(keys, slots))} == {"SAVED"}
+
+    def load(self, keys: list[str], slots: list[memoryview], addresses: list[int]) -> bool:
+        return bool(self.run(self.calls.load_prefix(keys, slots)) == len(keys))
+
+
+class Queue(Kvkeep):
+    def __init__(self, cluster: dict[str, Any], words: Words, memory: Memory) -> None:
+        super().__init__(cluster, words, memory)
+        self.queue = self.cache.queue()
+
+    def save(self, keys: list[str], slots: list[memoryview], addresses: list[int]) -> bool:
+        self.queue.submit_save_prefix(keys, slots)
+        return {status.name for status in self.queue.poll(60)[0].statuses} == {"SAVED"}
+
+    def load(self, keys: list[str], slots: list[memoryview], addresses: list[int]) -> bool:
+        self.queue.submit_load_prefix(keys, slots)
+        return bool(self.queue.poll(60)[0].count == len(keys))
+
+
+class C(Kvkeep):
+    """Fills in the leading fields of the structures in kvkeep.h, and leaves the others zero."""
+
+    SAVED, HIT = 1, 5
+
+    def __init__(self, cluster: dict[str, Any], words: Words, memory: Memory) -> None:
+        super().__init__(cluster, words, memory)
+        self.library, self.client = ctypes.CDLL(words["library"]), ctypes.c_void_p()
+        self.library.kvkeep_run.restype = ctypes.POINTER(ctypes.c_size_t)
+        self.held: list[Any] = []
+        texts = [self.address_of(cluster[name].encode()) for name in ("masters", "tenant", "credentials")]
+        config, message = struct.pack("4Pd256x", *texts, 0, 20), ctypes.create_string_buffer(500)
+        if self.library.kvkeep_open(1, config, ctypes.byref(self.client), message, ctypes.c_size_t(500)):
+            sys.exit(message.value.decode())
+
+    def address_of(self, data: bytes) -> int:
+        self.held.append(ctypes.create_string_buffer(data))
+        return ctypes.addressof(self.held[-1])
+
+    def prepare(self, call: str, keys: list[str], addresses: list[int], size: int) -> None:
+        self.held.clear()
+        names = b"".join(struct.pack("PN", self.address_of(key.encode()), len(key)) for key in keys)
+        slices = b"".join(struct.pack("PN", address, size) for address in addresses)
+        kind, count = self.address_of(f"{call}_prefix".encode()), len(keys)
+        self.request = struct.pack("PPNPNN256x", kind, self.address_of(names), count, self.address_of(slices), count, 1)
+
+    def _all_end_as(self, status: int, count: int) -> bool:
+        result = self.library.kvkeep_run(self.client, self.request)
+        statuses = memoryview(ctypes.string_at(result[0], 16 * result[1])).cast("i")[::4].tolist()
+        self.library.kvkeep_free(result)
+        return statuses == [status] * count
+
+    def save(self, keys: list[str], slots: list[memoryview], addresses: list[int]) -> bool:
+        return self._all_end_as(self.SAVED, len(keys))
+
+    def load(self, keys: list[str], slots: list[memoryview], addresses: list[int]) -> bool:
+        return self._all_end_as(self.HIT, len(keys))
+
+
 class Mooncake:
     def __init__(self, cluster: dict[str, Any], words: Words, memory: Memory) -> None:
         self.store = peer.connect(cluster["machines"]["workers"][0], peer.NODE_PORT, cluster["masters"])
@@ -164,6 +234,10 @@ class Valkey:
         self._on_each(work, keys)
 
 
+INTERFACES = {"kvkeep": Kvkeep, "asyncio": Asyncio, "queue": Queue, "c": C}
+CLIENTS = INTERFACES | {"mooncake": Mooncake, "valkey": Valkey}
+
+
 def serve(pipe: Connection, args: argparse.Namespace, words: Words, cluster: dict[str, Any]) -> None:
     """A client process. For each order it makes some calls, and answers with their costs."""
     os.sched_setaffinity(0, args.client_cores)
@@ -173,7 +247,7 @@ def serve(pipe: Connection, args: argparse.Namespace, words: Words, cluster: dic
     pool = Memory(len(sample) + max(shape.size for shape in args.shapes))
     for at in range(0, len(pool.view), len(sample)):
         pool.view[at : at + len(sample)] = sample[: len(pool.view) - at]
-    store: Any = {"kvkeep": Kvkeep, "mooncake": Mooncake, "valkey": Valkey}[next(iter(words))](cluster, words, memory)
+    store: Any = CLIENTS[next(iter(words))](cluster, words, memory)
 
     def cpu() -> Row:
         return {role: sum(time.clock_gettime((~pid << 3) | 2) for pid in pids[role]) for role in ("node", "client")}
@@ -192,6 +266,8 @@ def serve(pipe: Connection, args: argparse.Namespace, words: Words, cluster: dic
             parts = [(to, pool.address + page * 4096, shape.size) for to, page in zip(addresses, pages, strict=True)]
             for to, source, size in parts:
                 ctypes.memmove(to, source, size) if call == "save" else ctypes.memset(to, 0, size)
+            if isinstance(store, C):
+                store.prepare(call, keys, addresses, shape.size)
             before, began = cpu(), time.perf_counter()
             succeeded = getattr(store, call)(keys, slots, addresses)
             ms = (time.perf_counter() - began) * 1e3
@@ -272,7 +348,7 @@ def start(stack: ExitStack, args: argparse.Namespace, words: Words) -> System:
         bond(machines["workers"][0], "sport", args.bond)
     # A prefix lies on only some of the nodes, so each needs room for more than its share.
     size = max(shape.held * shape.bytes for shape in args.shapes) * 2 // nodes + (200 << 20)
-    if kind == "kvkeep":
+    if kind in INTERFACES:
         cluster["pids"]["node"] = start_kvkeep(stack, program, words, cluster, size)
     elif kind == "mooncake":
         os.environ["PEER_TRANSPORT"] = "tcp" if "tcp" in words else "hp_tcp"
@@ -341,7 +417,7 @@ def main() -> None:
     add("--json", action="store_true", help="print a JSON object on each line")
     args = parser.parse_args()
     choices = [dict(word.partition("=")[::2] for word in system.split(",")) for system in args.systems]
-    if unknown := {next(iter(words)) for words in choices} - {"kvkeep", "mooncake", "valkey", "bare"}:
+    if unknown := {next(iter(words)) for words in choices} - {*CLIENTS, "bare"}:
         parser.error(f"there is no system {min(unknown)}")
     os.sched_setaffinity(0, args.server_cores)
     with ExitStack() as stack:

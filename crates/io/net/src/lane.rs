@@ -5,8 +5,10 @@
 //! After any error, or a call that was dropped unfinished, a lane is of no more use.
 
 use std::{
+    hash::{BuildHasher, RandomState},
     io::{self, IoSlice, IoSliceMut},
     mem,
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -36,12 +38,12 @@ use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
 use crate::{
-    Endpoint, Error, Rejection, Scratch,
+    Addresses, Endpoint, Error, NetworkPath, Rejection, Scratch,
     cipher::{Cipher, TAG_BYTES},
     decoder::Decoder,
     error::{bad_frame, timed_out},
     handshake::{self, Established, Service, Target},
-    socket::{avoid_pacing, set_option},
+    socket::{avoid_pacing, connect_any, in_time, set_option},
     stream::{Stream, send_vectored},
     trust::Trust,
 };
@@ -66,22 +68,30 @@ pub struct Lane {
     pub peer: Principal,
     pub sender: LaneSender,
     pub receiver: LaneReceiver,
+    pub path: NetworkPath,
 }
 
 impl Endpoint {
     /// Dials the holder of `tenant`'s objects, which must be a node or a lender of that tenant.
     pub async fn connect_data(&self, address: &Address, tenant: TenantId) -> Result<Lane, Error> {
-        self.connect_data_telling(address, tenant, || ()).await
+        let any_turn = RandomState::new().hash_one(()) as usize;
+        self.connect_data_at(&Addresses::of(address).await?.in_turn(any_turn), tenant, || ()).await
     }
 
-    /// Calls `on_accepted` once the node's machine has taken the connection, before the node itself has said anything.
-    pub async fn connect_data_telling(
+    /// The same, at the first candidate that answers. Calls `on_accepted` once the node's machine has taken the connection,
+    /// before the node itself has said anything.
+    pub async fn connect_data_at(
         &self,
-        address: &Address,
+        candidates: &[SocketAddr],
         tenant: TenantId,
         on_accepted: impl FnOnce(),
     ) -> Result<Lane, Error> {
-        Ok(Lane::new(self.dial_telling(address, Target::Data(tenant), on_accepted).await?)?)
+        let established = in_time(async {
+            let socket = connect_any(candidates).await?;
+            on_accepted();
+            handshake::dial(self, socket, Target::Data(tenant)).await
+        });
+        Ok(Lane::new(established.await?)?)
     }
 
     /// The peer is a tenant or a node, and a lender admits no other tenant. Receive before sending.
@@ -116,6 +126,7 @@ impl Lane {
             }
         };
         tune(&socket)?;
+        let path = NetworkPath::of(&socket)?;
         let (mark, socket) = socket.into_parts();
         let mark = Arc::new(mark);
         let (reading, writing) = socket.into_split();
@@ -129,6 +140,7 @@ impl Lane {
         };
         Ok(Self {
             peer,
+            path,
             sender: LaneSender {
                 _mark: mark,
                 socket: writing,

@@ -10,6 +10,7 @@
 //! [`MasterLinks`] keeps a link to every master from a thread of its own, and [`Admin`] sends an operator's requests.
 //! Nothing here is process-global, so a forked child can make its own.
 
+mod addresses;
 mod admin;
 mod authority;
 mod cipher;
@@ -34,6 +35,7 @@ mod tunnel;
 mod verified;
 mod web;
 
+pub use addresses::{Addresses, NetworkPath};
 pub use admin::{Admin, AdminError, ConnectArgs};
 pub use authority::{Authority, RotationStep, fingerprint};
 pub use endpoint::{Endpoint, Role};

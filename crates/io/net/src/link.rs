@@ -7,6 +7,7 @@ use std::{
     future::poll_fn,
     io,
     os::fd::AsFd,
+    pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
@@ -27,11 +28,12 @@ use tokio::{
 use tokio_util::either::Either;
 
 use crate::{
-    Endpoint, Error, FrameSender,
+    Addresses, Endpoint, Error, FrameSender, NetworkPath,
     decoder::Decoder,
     error::{bad_frame, timed_out},
-    handshake::{Established, Service, Target},
+    handshake::{self, Established, Service, Target},
     sender::KEPT_BUFFER_BYTES,
+    socket::{connect_any, in_time},
     stream::Stream,
     trust::Trust,
 };
@@ -103,7 +105,18 @@ impl Accepted {
 impl Endpoint {
     /// Resolves the name afresh and dials, in bounded time. The peer is a master.
     pub async fn connect_master(&self, address: &Address) -> Result<Link, Error> {
-        Ok(Link::new(self.dial(address, Target::Master).await?, &self.budgets, true))
+        in_time(async {
+            let addresses = Addresses::resolve(address).await?;
+            let socket = connect_any(&addresses.in_turn(0)).await?;
+            let path = NetworkPath::of(&socket)?;
+            let others = addresses.beside(path.peer);
+            let mut link = Link::new(handshake::dial(self, socket, Target::Master).await?, &self.budgets, true);
+            if !others.is_empty() {
+                link.reader.failed_over = Some(Box::pin(path.outlived_by(others)));
+            }
+            Ok(link)
+        })
+        .await
     }
 
     /// A master's side of the handshake, which takes at most [`HANDSHAKE_TIMEOUT`](crate::HANDSHAKE_TIMEOUT).
@@ -147,6 +160,7 @@ impl Link {
             ticks,
             ticks_since: TicksSince::default(),
             is_quiet: None,
+            failed_over: None,
         };
         Self { peer, reader, sender }
     }
@@ -165,6 +179,8 @@ pub struct FrameReader {
     ticks: Interval,
     ticks_since: TicksSince,
     is_quiet: Option<watch::Sender<bool>>,
+    /// Ends when only another of the master's addresses answers. Waiting for [`DEAD_TICKS`] would hide a node's disks meanwhile.
+    failed_over: Option<Pin<Box<dyn Future<Output = ()> + Send>>>,
 }
 
 #[derive(Default)]
@@ -200,6 +216,10 @@ impl FrameReader {
     fn poll_fill(&mut self, context: &mut Context<'_>, may_read: bool) -> Poll<io::Result<()>> {
         while self.ticks.poll_tick(context).is_ready() {
             self.tick()?;
+        }
+        if self.failed_over.take_if(|it| it.as_mut().poll(context).is_ready()).is_some() {
+            tracing::warn!("one of a master's addresses has stopped answering");
+            return Poll::Ready(Err(io::ErrorKind::HostUnreachable.into()));
         }
         if ready!(self.sender.poll_read(context, may_read.then_some(&mut self.buffer)))? == 0 {
             return Poll::Ready(Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the link")));

@@ -3,7 +3,8 @@
 use std::{
     io,
     net::{SocketAddr, ToSocketAddrs},
-    os::fd::AsRawFd,
+    os::fd::{AsRawFd, RawFd},
+    pin::{Pin, pin},
     thread,
     time::Duration,
 };
@@ -28,25 +29,13 @@ use crate::{
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(900);
 /// Linux resends a lost opening packet only after a second, so a dial tries again beside it.
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// A name's next address is tried beside one that has not answered for this long.
+const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(50);
 
 impl Endpoint {
     /// Resolves the name afresh.
     pub(crate) async fn dial(&self, address: &Address, target: Target) -> Result<Established<Stream>, Error> {
-        self.dial_telling(address, target, || ()).await
-    }
-
-    pub(crate) async fn dial_telling(
-        &self,
-        address: &Address,
-        target: Target,
-        on_accepted: impl FnOnce(),
-    ) -> Result<Established<Stream>, Error> {
-        in_time(async {
-            let socket = connect(address).await?;
-            on_accepted();
-            handshake::dial(self, socket, target).await
-        })
-        .await
+        in_time(async { handshake::dial(self, connect(address).await?, target).await }).await
     }
 
     pub(crate) async fn accept(
@@ -76,20 +65,38 @@ pub(crate) async fn in_time<T>(handshake: impl Future<Output = Result<T, Error>>
 }
 
 pub(crate) async fn connect(address: &Address) -> io::Result<Stream> {
-    let mut failure = io::ErrorKind::AddrNotAvailable.into();
-    for candidate in resolve(address).await? {
-        match timeout(CONNECT_TIMEOUT, first_to_connect(candidate)).await {
-            // Redialling a free local port can pick that very port as the source, and would keep its owner from it.
-            Ok(Ok(socket)) if socket.local_addr()? == candidate => {
-                SockRef::from(&*socket).set_linger(Some(Duration::ZERO))?;
-                failure = io::ErrorKind::ConnectionRefused.into();
-            }
-            Ok(Ok(socket)) => return make_prompt(&socket).map(|()| socket),
-            Ok(Err(error)) => failure = error,
-            Err(_) => failure = timed_out("the host did not answer"),
-        }
+    connect_any(&resolve(address).await?).await
+}
+
+/// Prefers the earlier candidates. If none can be reached, the error is the last one's.
+pub(crate) fn connect_any(candidates: &[SocketAddr]) -> Pin<Box<dyn Future<Output = io::Result<Stream>> + Send + '_>> {
+    Box::pin(async move {
+        let (mut first, mut rest) = match candidates {
+            [] => return Err(io::ErrorKind::AddrNotAvailable.into()),
+            [only] => return connect_to(*only).await,
+            [first, rest @ ..] => (pin!(connect_to(*first)), connect_any(rest)),
+        };
+        let of_first = match timeout(NEXT_ADDRESS_AFTER, &mut first).await {
+            Ok(of_first) => of_first,
+            Err(_) => tokio::select! {
+                biased;
+                of_first = &mut first => of_first,
+                of_rest = &mut rest => return if of_rest.is_ok() { of_rest } else { first.await.or(of_rest) },
+            },
+        };
+        if of_first.is_ok() { of_first } else { rest.await }
+    })
+}
+
+async fn connect_to(address: SocketAddr) -> io::Result<Stream> {
+    let socket = timeout(CONNECT_TIMEOUT, first_to_connect(address)).await;
+    let socket = socket.map_err(|_| timed_out("the host did not answer"))??;
+    // Redialling a free local port can pick that very port as the source, and would keep its owner from it.
+    if socket.local_addr()? == address {
+        SockRef::from(&*socket).set_linger(Some(Duration::ZERO))?;
+        return Err(io::ErrorKind::ConnectionRefused.into());
     }
-    Err(failure)
+    make_prompt(&socket).map(|()| socket)
 }
 
 /// Tokio's own lookup panics or waits for ever if the system refuses it a thread. Here that fails one dial.
@@ -167,6 +174,19 @@ pub(crate) fn set_option(socket: &TcpStream, level: libc::c_int, name: libc::c_i
     unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), length) };
 }
 
+/// Whether the kernel has resent a packet, or probed, since the last acknowledgement. A peer that is only slow to read still
+/// acknowledges both.
+#[allow(unsafe_code)]
+pub(crate) fn is_resending(socket: RawFd) -> bool {
+    // The kernel gives as much of `struct tcp_info` as there is room for.
+    let mut info = [0_u8; 4];
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: `info` is `length` bytes that outlive the call.
+    unsafe { libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &mut length) };
+    let [_state, _congestion_state, retransmits, probes] = info;
+    retransmits > 0 || probes > 0
+}
+
 #[cfg(test)]
 mod tests {
     use std::net::TcpListener;
@@ -203,6 +223,15 @@ mod tests {
         assert_eq!(connect(&address).await.unwrap_err().kind(), io::ErrorKind::TimedOut);
         drop(listener);
         assert_eq!(connect(&address).await.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+    }
+
+    #[tokio::test]
+    async fn a_dial_passes_over_addresses_that_refuse_or_do_not_answer() {
+        let _alone = NO_FORK.lock().await;
+        let ((silent, _, _queued), open) = (full_listener().await, TcpListener::bind("127.0.0.1:0").unwrap());
+        let refusing = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let candidates = [silent.local_addr().unwrap(), refusing, open.local_addr().unwrap()];
+        assert_eq!(connect_any(&candidates).await.unwrap().peer_addr().unwrap(), candidates[2]);
     }
 
     /// Whether a child that is forked now has a connection to that port.

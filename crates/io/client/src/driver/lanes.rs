@@ -1,12 +1,17 @@
 //! Dials a session's lanes, and tells the machine what comes of them.
 
-use std::sync::Arc;
+use std::{io::ErrorKind, sync::Arc, time::Duration};
 
 use kvkeep_client_core::Sign;
+use kvkeep_net::Lane;
 use rustix::io::Errno;
+use tokio::time::sleep;
 
 use super::{Driver, State};
 use crate::transport::{Event, Session};
+
+/// A lane whose address does not answer tries it again after this long at first, and twice as long each time up to the second.
+const REDIAL_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(8)];
 
 impl Driver {
     pub(super) fn dial(self: &Arc<Self>, session: Arc<Session>, number: u8) {
@@ -14,16 +19,31 @@ impl Driver {
         self.threads.spawn(async move { session.closed.run_until_cancelled(driver.run_lane(&session, number)).await });
     }
 
+    /// Lane 0 takes any address that answers. A further lane waits for its own, so that a link is used again once it is mended.
+    async fn open_lane(self: &Arc<Self>, session: &Session, number: u8) -> Result<Lane, kvkeep_net::Error> {
+        let (endpoint, addresses) = (self.endpoint.for_all_groups(), session.addresses_for(number).await?);
+        let mut pause = REDIAL_PAUSES[0];
+        while number > 0 && session.address_count() > 1 {
+            match endpoint.connect_data_at(&addresses[..1], self.tenant, || ()).await {
+                // The link works, and the node does not listen on it.
+                Err(kvkeep_net::Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => break,
+                Err(kvkeep_net::Error::Io(_)) => sleep(pause).await,
+                answered => return answered,
+            }
+            pause = (2 * pause).min(REDIAL_PAUSES[1]);
+        }
+        let on_accepted = || {
+            if number == 0 {
+                self.on_session(session, |state| state.machine.accepted_by(&session.node));
+            }
+        };
+        endpoint.connect_data_at(&addresses, self.tenant, on_accepted).await
+    }
+
     /// A session goes on without a further lane that fails to open. Any that breaks may have lost chunks, and ends it.
     async fn run_lane(self: &Arc<Self>, session: &Session, number: u8) {
         let node = &session.node;
-        let on_accepted = || {
-            if number == 0 {
-                self.on_session(session, |state| state.machine.accepted_by(node));
-            }
-        };
-        let endpoint = self.endpoint.for_all_groups();
-        let was_open = match Box::pin(endpoint.connect_data_telling(node, self.tenant, on_accepted)).await {
+        let was_open = match Box::pin(self.open_lane(session, number)).await {
             Ok(lane) => {
                 self.on_session(session, |state| state.machine.heard(node, Sign::Bytes));
                 let on_event = |event| match event {

@@ -2,11 +2,14 @@
 //!
 //! Lane 0 carries every request, and all that a client of small objects ever sends. Large objects take as many lanes as
 //! the session's width, so that several cores can move them. Lanes stay open.
+//!
+//! If the node's name has several addresses, the lanes are dealt to them in turn.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     convert::Infallible,
     io, mem,
+    net::SocketAddr,
     ops::RangeInclusive,
     sync::{
         Arc, Mutex, MutexGuard,
@@ -15,13 +18,13 @@ use std::{
 };
 
 use kvkeep_client_core::{Failure, Sign};
-use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
+use kvkeep_net::{Addresses, Lane, LaneReceiver, LaneSender, NetworkPath, Scratch};
 use kvkeep_protocol::{
     Address,
     data::{Backlog, Begin, FromNode, Holder, HolderNews, PING_PADDING, ToNode, TransferId},
     limits::CHUNK_BYTES,
 };
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell, SetOnce};
 use tokio_util::sync::CancellationToken;
 
 use super::{
@@ -49,6 +52,10 @@ pub(crate) type OnEvent<'a> = &'a (dyn Fn(Event) + Sync);
 
 pub(crate) struct Session {
     pub node: Address,
+    /// Resolved once, so that all lanes deal from one list.
+    addresses: OnceCell<Addresses>,
+    /// The address that lane 0 has reached. The deal goes on from there.
+    first_address: SetOnce<SocketAddr>,
     number: u128,
     state: Mutex<State>,
     pub closed: CancellationToken,
@@ -58,6 +65,8 @@ pub(crate) struct Session {
     said_alive: AtomicBool,
     /// A chunk has come, or the node has said that bytes are reaching it.
     has_moved: AtomicBool,
+    /// One lane has answered a ping, and others have yet to.
+    partly_proven: Notify,
 }
 
 #[derive(Default)]
@@ -117,8 +126,22 @@ impl State {
 
 impl Session {
     pub fn new(node: Address, number: u128) -> Self {
-        let (state, closed, heard, said_alive, has_moved) = Default::default();
-        Self { node, number, state, closed, heard, said_alive, has_moved }
+        let (state, closed, heard, said_alive, has_moved, addresses, first_address, partly_proven) = Default::default();
+        Self { node, addresses, first_address, number, state, closed, heard, said_alive, has_moved, partly_proven }
+    }
+
+    /// The node's addresses, with this lane's own first. Sessions begin at random ones, since many only ever have lane 0.
+    pub async fn addresses_for(&self, lane: u8) -> Result<Vec<SocketAddr>, kvkeep_net::Error> {
+        let addresses = self.addresses.get_or_try_init(|| Addresses::of(&self.node)).await?;
+        if lane == 0 || addresses.count() == 1 {
+            return Ok(addresses.in_turn(self.number as usize));
+        }
+        Ok(addresses.in_turn(addresses.turn_of(*self.first_address.wait().await) + usize::from(lane)))
+    }
+
+    /// How many addresses the lanes are dealt to, as far as is known yet.
+    pub fn address_count(&self) -> usize {
+        self.addresses.get().map_or(1, Addresses::count)
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -168,12 +191,28 @@ impl Session {
         lane.receiver.report_to(self.heard.clone());
         lane.sender.send(&ToNode::Join { session: self.number, lane: number }).await?;
         if number == 0 {
+            _ = self.first_address.set(lane.path.peer);
             lane.sender.send(&ToNode::Here).await?;
         }
         tokio::select! {
             biased;
             ended = self.receive(&mut lane.receiver, number, on_event) => ended,
             ended = self.send(&mut lane.sender, number, on_event) => ended,
+            error = self.watch(&lane.path, number), if self.address_count() > 1 => Err(error),
+        }
+    }
+
+    /// Ends when this lane's path is lost and another's is not. The node then never falls silent, and the transfers that have
+    /// chunks on this lane would wait out their deadlines.
+    async fn watch(&self, path: &NetworkPath, number: u8) -> io::Error {
+        loop {
+            self.partly_proven.notified().await;
+            while self.state().unproven.contains(&number) {
+                if path.proves_lost().await {
+                    tracing::warn!(node = %self.node, "one of a node's addresses has stopped answering");
+                    return io::ErrorKind::HostUnreachable.into();
+                }
+            }
         }
     }
 
@@ -222,6 +261,8 @@ impl Session {
                     if state.unproven.remove(&number) && state.unproven.is_empty() {
                         drop(state);
                         on_event(Event::Ponged);
+                    } else {
+                        self.partly_proven.notify_waiters();
                     }
                 }
             }

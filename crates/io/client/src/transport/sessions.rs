@@ -39,10 +39,11 @@ impl Sessions {
         session
     }
 
-    /// Adds the lanes that large objects have earned, up to a quarter of the descriptors. One that fails to open is not tried again.
+    /// Adds the lanes that large objects have earned, up to a quarter of the descriptors. Each of the node's addresses gets as many.
     pub fn widen(&mut self, node: &Address, width: usize) {
         let Some((session, lanes)) = self.open.get_mut(node) else { return };
-        let width = width.min(self.lanes_per_node).try_into().unwrap_or(u8::MAX);
+        let width = width.next_multiple_of(session.address_count()).min(self.lanes_per_node);
+        let width = width.try_into().unwrap_or(u8::MAX);
         session.set_width(width);
         while *lanes < width.min(session.earned_lanes()) && self.lanes < self.descriptors / 4 {
             *lanes += 1;
