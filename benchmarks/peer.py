@@ -10,8 +10,8 @@ node, and `PEER_WORKERS` the threads of `hp_tcp` in each process.
 
 As `peer.py pool`, each worker machine lends that cache's memory to the pool instead, and so serves the others.
 
-Each worker registers all of the replay's buffers, and `hp_tcp` then touches every page. So a replay with many machines and
-several sizes of block takes minutes to start, and less with a smaller `--memory`.
+Each worker registers all of the replay's buffers, and `hp_tcp` then touches every page. So a replay with many machines
+and several sizes of block takes minutes to start, and less with a smaller `--memory`.
 
 On separate machines, start `mooncake_master --default_kv_lease_ttl=5s` on one, and `peer.py lend HOST:PORT BYTES` on
 each node. Then give each worker's replay that address as `--masters`.

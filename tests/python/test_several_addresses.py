@@ -84,7 +84,7 @@ def set_link(number, state):
 
 
 def keep_doing(work, cache, until):
-    """On a starved machine a node may count as silent before it has failed over, so a call may miss. But none may hang."""
+    """A starved node may count as silent before it has failed over, so a call may miss. But none may hang."""
     longest, failures, succeeded = 0.0, 0, False
     while time.monotonic() < until or not succeeded:
         began = time.monotonic()
