@@ -45,9 +45,9 @@ fn an_older_version_is_refused_by_name_at_either_end() {
 #[test]
 fn a_later_version_with_longer_greetings_is_accepted_at_either_end() {
     #[derive(kvkeep_protocol::wire::Wire)]
-    struct Longer(u8, Role, Option<u8>, Option<u8>, Option<u8>, bool, String);
+    struct Longer(u8, Role, Option<u8>, Option<u8>, Option<u8>, bool, Option<u8>, String);
     let mut hello = b"KVKEEP\x09\0\0".to_vec();
-    frame::encode(&Longer(1, tenant("acme"), None, None, None, false, "more".into()), &mut hello);
+    frame::encode(&Longer(1, tenant("acme"), None, None, None, false, None, "more".into()), &mut hello);
     let (_peer, socket) = raw_peer(&hello);
     assert_eq!(accept(&plain(Role::Node), socket).unwrap().peer, Principal::Tenant(TenantId::of("acme")));
 
