@@ -228,7 +228,7 @@ impl Nodes {
         }
     }
 
-    fn doubt(&self, address: &Address) -> Duration {
+    pub fn doubt(&self, address: &Address) -> Duration {
         let is_silent = self.nodes.get(address).is_some_and(|node| node.is_silent);
         if is_silent || self.unreachable.contains_key(address) { SILENT_AFTER } else { Duration::ZERO }
     }
@@ -387,7 +387,8 @@ impl Nodes {
 
     /// The primary knows that these disks are not there. If one returns, a transfer will try it afresh.
     pub fn stop_trying(&mut self, away: &[(NamespaceId, Address)]) {
-        for (disk, address) in away {
+        // Lookups go on naming a set's members that are away.
+        for (disk, address) in away.iter().filter(|_| !kvkeep_protocol::parity::is_on()) {
             if let Some((disks, _)) = self.unreachable.get_mut(address)
                 && disks.remove(disk)
                 && disks.is_empty()

@@ -102,6 +102,7 @@ pub struct Node {
     pub(crate) moving_to: Option<ClusterId>,
     pub(crate) stopped: Option<Stopped>,
     pub(crate) effects: Vec<Effect>,
+    pub(crate) is_member: bool,
     last_serial: u64,
 }
 
@@ -143,6 +144,7 @@ impl Node {
             moving_to: None,
             stopped: None,
             effects: Vec::new(),
+            is_member: false,
             last_serial: 0,
         }
     }

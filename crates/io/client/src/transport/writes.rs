@@ -51,6 +51,7 @@ impl Writes {
         }
         let (place, bytes) = ((Reverse(transfer.priority), transfer.id), transfer.blocks().bytes());
         self.bytes += bytes;
+        let node_takes_parts = node_takes_parts && transfer.share.is_none();
         self.all.insert(place, Untaken { transfer, node_takes_parts, next_chunk: 0, at: 0, bytes });
     }
 
@@ -114,7 +115,8 @@ mod tests {
         #[allow(unsafe_code)]
         // SAFETY: it has no buffers.
         let gate = unsafe { Gate::open([]) };
-        let transfer = Transfer { id: TransferId(1), priority: 0, generation: None, gate, body, fillers: Vec::new() };
+        let transfer =
+            Transfer { id: TransferId(1), priority: 0, generation: None, gate, body, fillers: Vec::new(), share: None };
         (Arc::new(transfer), plans.iter().map(|plan| plan.encoded_len()).collect())
     }
 
