@@ -18,6 +18,7 @@ from capacity import SCALE_MODEL
 DESIGNS = {
     "parity": ["--parity=4"],
     "parity3": ["--parity=3"],
+    "cut": ["--parity=4", "--only-cut"],
     "extras": [],
     "one": ["--master-arg=--extra-copies=0"],
     "two": ["--copies=2", "--master-arg=--extra-copies=0"],

@@ -23,7 +23,7 @@ use kvkeep_protocol::{
     data::{DataRequest, Grant, Refusal, TransferId, Write},
     limits::{MAX_BATCH, MAX_LEADING},
     objects::{BlockState, Committed, NoRoom, Reply, Request, Reserve, Reserved, Written},
-    parity::{Cut, members},
+    parity::{Cut, ONLY_CUTS, members},
     probe,
 };
 
@@ -389,6 +389,7 @@ impl Save {
         run.granted = grants.first().map(|first| Written::new(blocks.identity(0), first));
         (run.may_lack_member, run.began, run.ends_at) = (Cut::of(blocks.block_size).is_some(), cx.now, None);
         if let (true, [grant]) = (run.may_lack_member, &grants[..]) {
+            run.may_lack_member = !ONLY_CUTS.load(std::sync::atomic::Ordering::Relaxed);
             for (namespace, address) in members(grant.namespace, &grant.address, run.object) {
                 if !cx.transfers.nodes.doubt(&address).is_zero() && std::mem::take(&mut run.may_lack_member) {
                     continue;

@@ -11,7 +11,7 @@ use std::{
     ops::Range,
     sync::{
         RwLock,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
 };
 
@@ -28,6 +28,8 @@ const BAND_ROWS: u32 = 8;
 const OFFSETS: [usize; 5] = [0, 1, 6, 11, 4];
 
 static SLICES: AtomicU32 = AtomicU32::new(0);
+/// Clients only cut blocks, and neither write nor read the parity. That shows what the cut gains by itself.
+pub static ONLY_CUTS: AtomicBool = AtomicBool::new(false);
 static NODES: RwLock<Vec<Address>> = RwLock::new(Vec::new());
 
 /// For the whole process. Only clients need the nodes.
@@ -65,6 +67,7 @@ pub fn members(leader: NamespaceId, at: &Address, object: ObjectId) -> Vec<(Name
     };
     let mut members = Vec::from_iter((0..=slices() as usize).map(member));
     members.sort_by_key(|&(member, _)| slice_on(member, object));
+    members.truncate(members.len() - usize::from(ONLY_CUTS.load(Relaxed)));
     members
 }
 
