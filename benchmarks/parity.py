@@ -3,7 +3,8 @@
 
     benchmarks/parity.py parity,extras kill-node,slow-node 45 --seed=1 --disk-size=3200MiB
 
-It replays each design through each fault, and prints a line for each. Further flags go to `kvkeep bench replay`.
+It replays each design through each fault, and prints a line for each. Further flags go to `kvkeep bench replay`,
+and `--mixed` gives blocks of 2 to 40 MB. The variable JOBS runs so many at once.
 """
 
 from __future__ import annotations
@@ -12,6 +13,7 @@ import json
 import os
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 from capacity import SCALE_MODEL
 
@@ -44,8 +46,8 @@ def replay(design: str, fault: str, flags: list[str]) -> str:
     done = subprocess.run(command, capture_output=True, text=True, check=False)
     if not done.stdout:
         return done.stderr[-300:]
-    print(json.dumps({"design": design, "flags": struck + flags} | json.loads(done.stdout)), file=sys.stderr)
     report = json.loads(done.stdout)
+    sys.stderr.write(json.dumps({"design": design, "flags": struck + flags} | report) + "\n")
     cost, servers, seconds = report["cost"], report["servers"], report["seconds"]
     cores = [cost["client_cpu_seconds"] - report["harness_cpu_seconds"], cost["server_cpu_seconds"]]
     tenants = "/".join(f"{100 * (part['found_on_time'] or 0):.0f}" for part in report["by_tenant"].values())
@@ -61,9 +63,10 @@ def replay(design: str, fault: str, flags: list[str]) -> str:
 def main() -> None:
     designs, faults, rate, *flags = sys.argv[1:]
     flags = [part for flag in flags for part in (MIXED_SIZES if flag == "--mixed" else [flag])]
-    for fault in faults.split(","):
-        for design in designs.split(","):
-            print(design, fault, replay(design, fault, [f"--rate={rate}", *flags]), flush=True)
+    runs = [(design, fault) for fault in faults.split(",") for design in designs.split(",")]
+    with ThreadPoolExecutor(int(os.environ.get("JOBS", "1"))) as pool:
+        for run, line in zip(runs, pool.map(lambda run: replay(*run, [f"--rate={rate}", *flags]), runs), strict=True):
+            print(*run, line, flush=True)
 
 
 if __name__ == "__main__":
