@@ -83,7 +83,7 @@ pub(crate) struct Nodes {
     /// The disks of nodes that can't be reached, and when each was last wanted.
     unreachable: BTreeMap<Address, (BTreeSet<NamespaceId>, Time)>,
     /// The disks that lookups have marked as slow, and when they last did.
-    slow: BTreeMap<NamespaceId, Time>,
+    slow: BTreeMap<Address, Time>,
     /// The disks that the primary has asked this client to try.
     tried: BTreeMap<NamespaceId, Address>,
     probe_at: Time,
@@ -218,11 +218,11 @@ impl Nodes {
 
     /// The part of that which rests on the masters' word.
     pub fn marked_wait(&self, now: Time, copy: &CopyAt) -> Duration {
-        let is_marked = self.slow.get(&copy.namespace).is_some_and(|&at| now - at < MARKS_ARE_REMEMBERED_FOR);
+        let is_marked = self.slow.get(&copy.address).is_some_and(|&at| now - at < MARKS_ARE_REMEMBERED_FOR);
         if is_marked { MARKED_SLOW } else { Duration::ZERO }
     }
 
-    pub fn marked_slow(&mut self, now: Time, disk: NamespaceId) {
+    pub fn marked_slow(&mut self, now: Time, disk: Address) {
         if self.slow.insert(disk, now).is_none() {
             self.slow.retain(|_, &mut at| now - at < MARKS_ARE_REMEMBERED_FOR);
         }
