@@ -1,7 +1,7 @@
 //! Consecutive keys of a load that share one fate: the range of a run that they were found to hold, the [pieces](Piece) of
 //! it that have yet to come, and the copies of it that have failed.
 
-use std::{mem, ops::Range, time::Duration};
+use std::{mem, ops::Range};
 
 use kvkeep_protocol::{
     Few, KeyDigest, Time,
@@ -15,8 +15,6 @@ use crate::{Answer, Cause, Failure, Origin, Status, context::Context, piece::Pie
 
 /// Broken sessions for one object, after each of its copies has had a turn.
 const MAX_BREAKS: u32 = 3;
-/// No peer has the parity. So a piece first asks its own slice's node, which may name peers, unless that is this much busier.
-const PARITY_HANDICAP: Duration = Duration::from_millis(100);
 /// Copies that differ by less than this are as good as each other.
 pub(crate) const TIE_MILLIS: u128 = 10;
 
@@ -149,8 +147,6 @@ impl Slot {
         let (nodes, bytes) = (&cx.transfers.nodes, self.bytes_of(piece));
         self.copies_for(piece).filter(|&copy| Some(copy) != but).min_by_key(|copy| {
             let wait = nodes.expected(&copy.address, bytes.end - bytes.start).max(nodes.backlog(cx.now, &copy.address));
-            let wait =
-                wait + if self.is_parity(copy) && piece.referral.is_none() { PARITY_HANDICAP } else { Duration::ZERO };
             (
                 Some(copy.namespace) != cx.own_disk,
                 (wait + nodes.risk_of_stall(cx.now, copy)).as_millis() / TIE_MILLIS,
