@@ -214,9 +214,6 @@ fn main() -> ExitCode {
         }
     };
     meet_resource_limits();
-    if let Some(slices) = env::var(kvkeep_protocol::parity::VARIABLE).ok().and_then(|slices| slices.parse().ok()) {
-        kvkeep_protocol::parity::turn_on(slices, Vec::new());
-    }
     let _counters = kvkeep_telemetry::CounterLog::start();
     let serves = matches!(cli.command, Command::Master(_) | Command::Node(_));
     let Err(error) = run(cli.command, &file) else { return ExitCode::SUCCESS };

@@ -453,8 +453,7 @@ impl Load {
     fn found(&mut self, cx: &mut Context, index: usize, stored: Stored) -> Result<(), CallError> {
         let (size, fits) = (stored.size, self.fits(index, stored.size));
         self.wants_only(index, size);
-        let slow = stored.copies.iter().filter(|copy| stored.slow_disks().any(|disk| disk == copy.namespace));
-        slow.for_each(|copy| cx.transfers.nodes.marked_slow(cx.now, copy.address.clone()));
+        stored.slow_disks().for_each(|disk| cx.transfers.nodes.marked_slow(cx.now, disk));
         *cx.largest_block = size.max(*cx.largest_block);
         let (slot, value) = (&mut self.slots[index], |it: &Stored| (it.object, it.size, it.first));
         if slot.stored.as_ref().is_some_and(|earlier| value(earlier) != value(&stored)) {

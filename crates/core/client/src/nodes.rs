@@ -83,7 +83,7 @@ pub(crate) struct Nodes {
     /// The disks of nodes that can't be reached, and when each was last wanted.
     unreachable: BTreeMap<Address, (BTreeSet<NamespaceId>, Time)>,
     /// The disks that lookups have marked as slow, and when they last did.
-    slow: BTreeMap<Address, Time>,
+    slow: BTreeMap<NamespaceId, Time>,
     /// The disks that the primary has asked this client to try.
     tried: BTreeMap<NamespaceId, Address>,
     probe_at: Time,
@@ -218,17 +218,17 @@ impl Nodes {
 
     /// The part of that which rests on the masters' word.
     pub fn marked_wait(&self, now: Time, copy: &CopyAt) -> Duration {
-        let is_marked = self.slow.get(&copy.address).is_some_and(|&at| now - at < MARKS_ARE_REMEMBERED_FOR);
+        let is_marked = self.slow.get(&copy.namespace).is_some_and(|&at| now - at < MARKS_ARE_REMEMBERED_FOR);
         if is_marked { MARKED_SLOW } else { Duration::ZERO }
     }
 
-    pub fn marked_slow(&mut self, now: Time, disk: Address) {
+    pub fn marked_slow(&mut self, now: Time, disk: NamespaceId) {
         if self.slow.insert(disk, now).is_none() {
             self.slow.retain(|_, &mut at| now - at < MARKS_ARE_REMEMBERED_FOR);
         }
     }
 
-    pub fn doubt(&self, address: &Address) -> Duration {
+    fn doubt(&self, address: &Address) -> Duration {
         let is_silent = self.nodes.get(address).is_some_and(|node| node.is_silent);
         if is_silent || self.unreachable.contains_key(address) { SILENT_AFTER } else { Duration::ZERO }
     }
@@ -387,8 +387,7 @@ impl Nodes {
 
     /// The primary knows that these disks are not there. If one returns, a transfer will try it afresh.
     pub fn stop_trying(&mut self, away: &[(NamespaceId, Address)]) {
-        // Lookups go on naming a set's members that are away.
-        for (disk, address) in away.iter().filter(|_| !kvkeep_protocol::parity::is_on()) {
+        for (disk, address) in away {
             if let Some((disks, _)) = self.unreachable.get_mut(address)
                 && disks.remove(disk)
                 && disks.is_empty()

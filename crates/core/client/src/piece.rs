@@ -23,8 +23,6 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(60);
 pub(crate) struct Piece {
     /// `None` for all of the slot.
     pub range: Option<ChunkRange>,
-    /// Of a block that has parity: its band, and the slice that it reads there for now.
-    pub share: Option<(u32, u32)>,
     pub read: Option<(TransferId, CopyAt)>,
     /// Set once, if a node names peers. While one of them is being asked, there is no `read`.
     pub referral: Option<Referral>,

@@ -23,7 +23,6 @@ use kvkeep_protocol::{
     data::{DataRequest, Grant, Refusal, TransferId, Write},
     limits::{MAX_BATCH, MAX_LEADING},
     objects::{BlockState, Committed, NoRoom, Reply, Request, Reserve, Reserved, Written},
-    parity::{Cut, ONLY_CUTS, members},
     probe,
 };
 
@@ -42,8 +41,6 @@ const MAX_COMMITS: usize = 4;
 /// A written run waits this long for the rest of its call. A commit that went ahead would make the call's last one
 /// wait for a second round of the masters' log.
 const GATHER: Duration = Duration::from_millis(20);
-/// The last member of a set gets as long again as the others took, and this.
-const LAST_MEMBER: Duration = Duration::from_millis(250);
 /// The latest namespaces to have failed this call are avoided.
 const MAX_AVOIDED: usize = 32;
 
@@ -90,10 +87,6 @@ struct Run {
     object: ObjectId,
     /// The copies that are being written.
     writes: Vec<(TransferId, NamespaceId)>,
-    /// Of a block that has parity: whether it may still go without a member, when its writes began, and when the last is given up.
-    may_lack_member: bool,
-    began: Time,
-    ends_at: Option<Time>,
     /// What a commit of the latest try says.
     granted: Option<Written>,
     /// A node had no time for it.
@@ -387,19 +380,6 @@ impl Save {
         self.unwritten.extend(self.chain.is_prefix.then_some(index));
         self.was_granted = true;
         run.granted = grants.first().map(|first| Written::new(blocks.identity(0), first));
-        (run.may_lack_member, run.began, run.ends_at) = (Cut::of(blocks.block_size).is_some(), cx.now, None);
-        if let (true, [grant]) = (run.may_lack_member, &grants[..]) {
-            run.may_lack_member = !ONLY_CUTS.load(std::sync::atomic::Ordering::Relaxed);
-            for (namespace, address) in members(grant.namespace, &grant.address, run.object) {
-                if !cx.transfers.nodes.doubt(&address).is_zero() && std::mem::take(&mut run.may_lack_member) {
-                    continue;
-                }
-                let request =
-                    DataRequest::Write(Write { blocks: blocks.clone(), grant: Grant { namespace, ..grant.clone() } });
-                run.writes.push((cx.begin(&self.terms, place, Some(address), request), grant.namespace));
-            }
-            return;
-        }
         for grant in grants {
             let (namespace, address) = (grant.namespace, grant.address.clone());
             let request = DataRequest::Write(Write { blocks: blocks.clone(), grant });
@@ -460,12 +440,6 @@ impl Task for Save {
         if self.runs.is_empty() {
             return Step::Done(self.outcome(cx));
         }
-        let last_write = |(&index, run): (&usize, &Run)| Some((run.ends_at?, index, run.writes.first()?.0));
-        let mut last_writes = Vec::from_iter(self.runs.iter().filter_map(last_write));
-        for (_, index, job) in Vec::from_iter(last_writes.extract_if(.., |(at, ..)| *at <= cx.now)) {
-            cx.stop(job);
-            self.transferred(cx, job, index, Err(Failure::Silent));
-        }
         // Near the deadline, waiting for the rest would put what is written at risk.
         let gather = GATHER.min((self.terms.deadline - cx.now) / 8);
         let first_unwritten = self.unwritten.first().copied().unwrap_or(usize::MAX);
@@ -482,7 +456,7 @@ impl Task for Save {
         if !self.waiting.is_empty() && self.reserve.is_none() && retry_at.is_none() {
             self.ask_for_room(cx);
         }
-        Step::Wait(earliest([retry_at, commit_at.and(self.commit_at), last_writes.iter().map(|&(at, ..)| at).min()]))
+        Step::Wait(earliest([retry_at, commit_at.and(self.commit_at)]))
     }
 
     fn replied(&mut self, cx: &mut Context, id: RequestId, reply: Reply, resent: bool) -> Result<(), CallError> {
@@ -512,13 +486,9 @@ impl Task for Save {
     }
 
     fn transferred(&mut self, cx: &mut Context, job: TransferId, index: usize, result: Result<(), Failure>) {
-        let Some(Run { writes, may_lack_member, began, ends_at, .. }) = self.runs.get_mut(&index) else { return };
+        let Some(Run { writes, .. }) = self.runs.get_mut(&index) else { return };
         let Some(position) = writes.iter().position(|(id, _)| *id == job) else { return };
         let (_, namespace) = writes.swap_remove(position);
-        let is_members =
-            !matches!(result, Ok(()) | Err(Failure::Changed | Failure::Refused(Refusal::Fenced | Refusal::NotOpen)));
-        let result = if is_members && std::mem::take(may_lack_member) { Ok(()) } else { result };
-        *ends_at = (*may_lack_member && writes.len() == 1).then(|| cx.now + (cx.now - *began) + LAST_MEMBER);
         match result {
             Ok(()) if writes.is_empty() => {
                 self.unwritten.remove(&index);

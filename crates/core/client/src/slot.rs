@@ -7,7 +7,6 @@ use kvkeep_protocol::{
     Few, KeyDigest, Time,
     data::{Backlog, Refusal, TransferId},
     objects::{CopyAt, Stored},
-    parity::{Cut, members, slice_on},
     probe::{self, Guard},
 };
 
@@ -45,8 +44,6 @@ pub(crate) struct Slot {
     pub has_used_node: bool,
     /// The masters have said that its disk is about to open.
     pub is_quarantined: bool,
-    /// The bands and slices that have come, of a block that has parity.
-    pub shares_come: Vec<(u32, u32)>,
     failed: Vec<(CopyAt, Failure)>,
     breaks: u32,
 }
@@ -65,7 +62,7 @@ impl Slot {
             Stored { first: head.first + head.count, count: buffers.len() as u16, ..head.clone() }
         });
         let pieces = mem::replace(&mut self.pieces, [Piece::default()].into());
-        Self { buffers, stored, pieces, failed: self.failed.clone(), shares_come: Vec::new(), ..*self }
+        Self { buffers, stored, pieces, failed: self.failed.clone(), ..*self }
     }
 
     pub fn is_hit(&self) -> bool {
@@ -103,54 +100,18 @@ impl Slot {
     }
 
     pub fn has_usable_copy(&self) -> bool {
-        match self.cut() {
-            Some(cut) if self.pieces[0].share.is_none() => self.usable_copies().count() >= cut.slices as usize,
-            Some(_) => self.pieces.iter().all(|it| it.transfer().is_some() || self.copies_for(it).next().is_some()),
-            None => self.usable_copies().next().is_some(),
-        }
-    }
-
-    pub fn cut(&self) -> Option<Cut> {
-        Cut::of(self.stored.as_ref()?.size)
-    }
-
-    /// The slice that this member holds, if the block has parity.
-    fn slice_on(&self, copy: &CopyAt) -> Option<u32> {
-        self.cut().and(Some(slice_on(copy.namespace, self.stored.as_ref()?.object)))
-    }
-
-    pub fn is_parity(&self, copy: &CopyAt) -> bool {
-        self.cut().is_some_and(|cut| self.slice_on(copy) == Some(cut.slices))
-    }
-
-    /// A band needs all of its slices but any one. So a piece has two "copies": its own slice, and the one that is left over.
-    fn copies_for(&self, piece: &Piece) -> impl Iterator<Item = &CopyAt> {
-        let own = piece.share;
-        self.usable_copies().filter(move |copy| {
-            let share = own.zip(self.slice_on(copy)).map(|((band, _), slice)| (band, slice));
-            let is_taken =
-                |share| self.shares_come.contains(&share) || self.pieces.iter().any(|it| it.share == Some(share));
-            share == own || !share.is_some_and(is_taken)
-        })
-    }
-
-    /// Has a piece read the slice that this member holds.
-    pub fn aim(&mut self, piece: usize, copy: &CopyAt) {
-        if let Some(((cut, slice), (band, _))) = self.cut().zip(self.slice_on(copy)).zip(self.pieces[piece].share) {
-            (self.pieces[piece].share, self.pieces[piece].range) = (Some((band, slice)), Some(cut.range(band, slice)));
-        }
+        self.usable_copies().next().is_some()
     }
 
     /// Of the usable copies but one: the client's own disk, or else the one that should be quickest with this piece.
     /// Ties go to its own rack, and then differently for each `salt`, which spreads the readers of a hot object.
     pub fn best_copy(&self, cx: &Context, salt: u64, piece: &Piece, but: Option<&CopyAt>) -> Option<&CopyAt> {
         let (nodes, bytes) = (&cx.transfers.nodes, self.bytes_of(piece));
-        self.copies_for(piece).filter(|&copy| Some(copy) != but).min_by_key(|copy| {
+        self.usable_copies().filter(|&copy| Some(copy) != but).min_by_key(|copy| {
             let wait = nodes.expected(&copy.address, bytes.end - bytes.start).max(nodes.backlog(cx.now, &copy.address));
             (
                 Some(copy.namespace) != cx.own_disk,
                 (wait + nodes.risk_of_stall(cx.now, copy)).as_millis() / TIE_MILLIS,
-                self.is_parity(copy),
                 !copy.rack.is_near(cx.rack),
                 shuffled(copy, salt),
             )
@@ -165,7 +126,7 @@ impl Slot {
         }
         let nodes = &cx.transfers.nodes;
         let wait = |copy: &CopyAt| nodes.backlog(cx.now, &copy.address) + nodes.risk_of_stall(cx.now, copy);
-        let others = self.copies_for(piece).filter(|&copy| Some(copy) != piece.copy());
+        let others = self.usable_copies().filter(|&copy| Some(copy) != piece.copy());
         let best = others.min_by_key(|copy| (wait(copy), shuffled(copy, salt)))?;
         backlog.is_worse_than(wait(best)).then_some(best)
     }
@@ -184,16 +145,7 @@ impl Slot {
     }
 
     /// Takes a list of the object's copies, and gives another turn to those whose failure may have passed.
-    pub fn relist(&mut self, mut stored: Stored) {
-        if let (Some(_), [leader]) = (Cut::of(stored.size), &stored.copies[..]) {
-            let copy = |(namespace, address)| CopyAt {
-                namespace,
-                address,
-                generation: leader.generation,
-                rack: kvkeep_protocol::RackId::NONE,
-            };
-            stored.copies = members(leader.namespace, &leader.address, stored.object).into_iter().map(copy).collect();
-        }
+    pub fn relist(&mut self, stored: Stored) {
         let breaks = self.breaks;
         self.breaks += u32::from(self.failed.iter().any(|(_, failure)| *failure == Failure::Broken));
         self.failed.retain(|&(_, failure)| !may_pass(failure, breaks));

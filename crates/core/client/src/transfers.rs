@@ -165,9 +165,7 @@ impl Transfers {
         if let Some(recompute) = terms.recompute {
             // A range is worth waiting for as long as its block is.
             let all = begin.request.blocks().bytes();
-            let cut = kvkeep_protocol::parity::Cut::of(begin.request.blocks().block_size);
-            let rest =
-                all - begin.range.map_or(0, |range| cut.map_or(range.bytes(all).start, |cut| cut.bytes_before(range)));
+            let rest = all - begin.range.map_or(0, |range| range.bytes(all).start);
             let expiry = recompute.read_expiry(terms.began, begin.bytes_ahead + rest);
             begin.time_left_ms = begin.time_left_ms.min(millis(expiry - now));
             // A node allows a nanosecond for each byte ahead.
@@ -187,13 +185,6 @@ impl Transfers {
     pub fn redirect(&mut self, id: TransferId, node: Address, request: DataRequest) {
         if let Some(Transfer { job, running: None, .. }) = self.all.get_mut(&id) {
             (job.node, job.begin.request) = (Some(node), request);
-        }
-    }
-
-    /// The same for its chunks.
-    pub fn change_range(&mut self, id: TransferId, range: Option<kvkeep_protocol::data::ChunkRange>, may_refer: bool) {
-        if let Some(Transfer { job, running: None, .. }) = self.all.get_mut(&id) {
-            (job.begin.range, job.begin.may_refer) = (range, may_refer);
         }
     }
 

@@ -190,17 +190,7 @@ fn rack_of(catalog: &Catalog, disk: NamespaceNumber) -> RackId {
 /// Where a namespace is read and whether it is slow, or else the answer for a key that has no other copy.
 type Access<'a> = Result<(NamespaceId, &'a Address, bool), Found>;
 
-fn answer<'a>(catalog: &'a Catalog, copies: &[Slot], access: impl Fn(NamespaceNumber) -> Access<'a>) -> Found {
-    // A set can be read without its first member. After a failover it still waits, as it would for the others to open.
-    let are_most_open = || {
-        let open = || catalog.namespaces().filter(|&(disk, _)| access(disk).is_ok()).count();
-        kvkeep_protocol::parity::is_on() && 4 * open() >= 3 * catalog.namespaces().count()
-    };
-    let access = |home| {
-        let mounted = &catalog.namespace(home).mounted;
-        access(home)
-            .or_else(|found| if are_most_open() { Ok((mounted.id, &mounted.disk.address, false)) } else { Err(found) })
-    };
+fn answer<'a>(catalog: &Catalog, copies: &[Slot], access: impl Fn(NamespaceNumber) -> Access<'a>) -> Found {
     let (mut located, mut slow_copies) = (Vec::new(), 0);
     let locate = |slot, (namespace, address, is_slow): (_, &Address, bool)| {
         slow_copies |= u8::from(is_slow).unbounded_shl(located.len() as u32);

@@ -102,7 +102,6 @@ pub struct Node {
     pub(crate) moving_to: Option<ClusterId>,
     pub(crate) stopped: Option<Stopped>,
     pub(crate) effects: Vec<Effect>,
-    pub(crate) is_member: bool,
     last_serial: u64,
 }
 
@@ -144,7 +143,6 @@ impl Node {
             moving_to: None,
             stopped: None,
             effects: Vec::new(),
-            is_member: false,
             last_serial: 0,
         }
     }

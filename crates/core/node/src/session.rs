@@ -87,7 +87,7 @@ impl Node {
     pub fn on_master(&mut self, now: Time, connection: ConnectionId, message: FromMaster) {
         let obeyed = self.session.primary.is_some_and(|(primary, _)| primary == connection);
         match message {
-            _ if self.stopped.is_some() || self.is_member => {}
+            _ if self.stopped.is_some() => {}
             FromMaster::Announce(announce) => self.on_announce(now, connection, announce),
             FromMaster::Node(namespace, _) if namespace != self.namespace() => {}
             // Only masters of 0.5.0 are recovered.

@@ -99,16 +99,9 @@ fn may_hold(entry: &Entry, blocks: &Blocks) -> bool {
 }
 
 impl Node {
-    /// Makes the disk a further member of a [parity set](kvkeep_protocol::parity). It knows no master, and takes any grant.
-    pub fn join_set(&mut self) {
-        let mark = Mark { epoch: Default::default(), position: 0, nonce: 0, signature: 0 };
-        self.fence = Some(Fence { open: true, ..Fence::new(mark, MountGeneration(0), GrantKey([0; 16])) });
-        self.is_member = true;
-    }
-
     pub fn begin_write(&mut self, now: Time, principal: &Principal, write: &Write) -> Result<Writer, Refusal> {
         let Write { blocks, grant } = write;
-        if grant.namespace != self.namespace() && !self.is_member {
+        if grant.namespace != self.namespace() {
             return Err(Refusal::UnknownNamespace);
         }
         let tenant = match principal {
@@ -116,9 +109,7 @@ impl Node {
             _ => return Err(fenced("tenant")),
         };
         let fence = self.fence.as_mut().ok_or(Refusal::NotOpen)?;
-        if !self.is_member {
-            fence.check(tenant, write).map_err(fenced)?;
-        }
+        fence.check(tenant, write).map_err(fenced)?;
         if !fence.open {
             return Err(Refusal::NotOpen);
         }
@@ -153,9 +144,7 @@ impl Node {
             nonce: fence.mark.nonce,
             signature: grant.mark_signature,
         };
-        if !self.is_member {
-            self.raise_mark(mark);
-        }
+        self.raise_mark(mark);
         for older in overtaken {
             self.drop_copy(older, Refusal::Fenced);
         }
@@ -210,16 +199,14 @@ impl Node {
         if !blocks.is_valid() {
             return Err(Refusal::Malformed);
         }
-        if read.namespace != self.namespace() && !self.is_member {
+        if read.namespace != self.namespace() {
             return Err(Refusal::UnknownNamespace);
         }
         if !self.is_open() && !probe::broken(Guard::Quarantine) {
             return Err(Refusal::NotOpen);
         }
         let Some(held) = self.copies.get(generation) else {
-            if let Principal::Tenant(tenant) = *principal
-                && !kvkeep_protocol::parity::is_on()
-            {
+            if let Principal::Tenant(tenant) = *principal {
                 self.report_lost(tenant, blocks.keys[0], CopyId { generation, object: blocks.object }, false);
             }
             // A reader takes `Absent` for proof of a miss.

@@ -229,11 +229,6 @@ impl Begin {
     /// How many bytes of its blocks it moves.
     pub fn bytes(&self) -> u64 {
         let all = self.request.blocks().bytes();
-        if let DataRequest::Write(write) = &self.request
-            && let Some(cut) = crate::parity::Cut::of(write.blocks.block_size)
-        {
-            return all / u64::from(cut.slices);
-        }
         self.range.map_or(all, |range| range.bytes(all).end - range.bytes(all).start)
     }
 }

@@ -23,7 +23,6 @@ pub mod mount;
 mod naming;
 pub mod objects;
 pub mod outcomes;
-pub mod parity;
 mod peer;
 mod prefetch;
 pub mod probe;

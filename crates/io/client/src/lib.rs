@@ -48,7 +48,6 @@ mod gate;
 mod kind;
 mod local_cache;
 mod operation;
-mod parity;
 mod planning;
 mod queue;
 mod random;
@@ -74,6 +73,3 @@ pub use kvkeep_protocol::{
 };
 pub use operation::{Operation, Ticket, recompute_rate, seconds};
 pub use queue::{Mailbox, Queue};
-
-/// The stored bytes that this process has mended from parity.
-pub static MENDED_BYTES: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);

@@ -47,10 +47,6 @@ impl Planning {
         (self.bodies.iter().map(|(_, size, _)| size).sum::<u64>() / BYTES_PER_THREAD) as usize
     }
 
-    pub fn sizes(&self) -> impl Iterator<Item = u64> {
-        self.bodies.iter().map(|&(_, size, _)| size)
-    }
-
     /// Plans one chunk.
     pub fn step(&self) -> Progress {
         let Some((body, index, plan)) = self.chunks.get(self.taken.fetch_add(1, Ordering::Relaxed)) else {

@@ -13,7 +13,7 @@ use kvkeep_protocol::{
     limits::BULK_BYTES,
 };
 
-use crate::{gate::Gate, local_cache::Filler, parity::Share, random};
+use crate::{gate::Gate, local_cache::Filler, random};
 
 pub(crate) struct Transfer {
     pub id: TransferId,
@@ -24,7 +24,6 @@ pub(crate) struct Transfer {
     pub body: Body,
     /// For each block, what puts its chunks in the local cache too. Empty without a local cache.
     pub fillers: Vec<Option<Arc<Filler>>>,
-    pub share: Option<Share>,
 }
 
 pub(crate) enum Body {
@@ -57,13 +56,8 @@ impl Transfer {
     /// Verifies a chunk and decodes it into the caller's buffer. Gives the read's outcome, once it has one.
     pub fn deliver(&self, header: &ChunkHeader, stored: &[u8]) -> Option<Result<(), Failure>> {
         let Body::Read(download) = &self.body else { return Some(Err(Failure::Refused(Refusal::Malformed))) };
-        let blocks = download.blocks();
-        let decode = |header: &ChunkHeader, stored: &[u8]| {
-            self.gate.decode(blocks, blocks.shape().chunk(header.index), stored).inspect(|()| self.keep(header, stored))
-        };
-        let is_whole = download.deliver(header, stored, |_| match &self.share {
-            Some(Share::Read(rows, is_parity)) => rows.add(blocks, (header, stored, *is_parity), decode),
-            _ => decode(header, stored),
+        let is_whole = download.deliver(header, stored, |place| {
+            self.gate.decode(download.blocks(), place, stored).inspect(|()| self.keep(header, stored))
         });
         is_whole.map(|is_whole| is_whole.then_some(())).transpose()
     }
@@ -71,19 +65,6 @@ impl Transfer {
     /// Puts a chunk at the start of `staging` as it will be stored. Its checksum is of those bytes, which the caller
     /// can't change.
     pub fn encode(&self, index: u32, staging: &mut [u8]) -> Result<ChunkHeader, Failure> {
-        let Some(Share::Write(rows, slice, lengths)) = &self.share else { return self.encode_own(index, staging) };
-        let (own, length) = (rows.cut.chunks_of(*slice), lengths[index as usize]);
-        if own.contains(&index) {
-            let chunk =
-                rows.take((*slice, index - own.start), staging, |index, staging| self.encode_own(index, staging))?;
-            staging[..length].copy_from_slice(&chunk);
-        } else {
-            staging[..length].fill(0);
-        }
-        Ok(ChunkHeader::new(self.id, self.blocks(), index, &staging[..length]))
-    }
-
-    fn encode_own(&self, index: u32, staging: &mut [u8]) -> Result<ChunkHeader, Failure> {
         let Body::Write { run, encodings, is_compressed } = &self.body else {
             return Err(Failure::Refused(Refusal::Malformed));
         };

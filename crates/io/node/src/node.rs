@@ -60,11 +60,8 @@ impl Server {
         let connections = Arc::new(Connections::new(shared.clone()));
         // With no disk it only serves a local cache, which the masters know nothing of.
         let has_disks = shared.volumes.places() > 0;
-        let threads = LaneThreads::start(if has_disks {
-            THREADS_PER_DISK * (config.disks.len() - kvkeep_protocol::parity::slices() as usize)
-        } else {
-            SERVING_THREADS
-        })?;
+        let threads =
+            LaneThreads::start(if has_disks { THREADS_PER_DISK * config.disks.len() } else { SERVING_THREADS })?;
         let inside = threads.handle().enter();
         listener.set_nonblocking(true)?;
         let (listener, spawner) = (listener.try_map(TryInto::try_into)?, threads.spawner());

@@ -77,9 +77,6 @@ impl Opener {
         {
             let open = |()| open(&self.config, disk, queue, self.copies.clone()).map(Arc::new);
             let outcome = mount_points::check(&disk.path, others).and_then(open);
-            if let Some(volume) = outcome.as_ref().ok().filter(|_| place > 0 && kvkeep_protocol::parity::is_on()) {
-                volume.step(|node, _| node.join_set());
-            }
             let passing = outcome.as_ref().err().filter(|it| it.is_lock() || it.is_absence());
             was_locked = passing.is_some_and(DiskProblem::is_lock);
             let before = mem::replace(&mut said, passing.map(ToString::to_string));

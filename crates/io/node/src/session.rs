@@ -339,9 +339,6 @@ impl Session {
         let request = Some(&begin.request).filter(|_| begin.has_valid_range()).ok_or(Refusal::Malformed)?;
         let to_read = |source: Arc<dyn Source>| {
             let bytes = source.footprint() * begin.chunks().len() as u64 / u64::from(source.shape().chunks());
-            let cut =
-                kvkeep_protocol::parity::Cut::of(source.shape().block_size).filter(|_| request.namespace().is_some());
-            let bytes = cut.map_or(bytes, |cut| bytes * u64::from(cut.chunks) / u64::from(cut.rows()));
             (Direction::Read, bytes, Stage::WaitingRead(source, begin.chunks()))
         };
         let drive = request.namespace().map_or(Ok(self.shared.cache_drive()), |disk| self.shared.drive(disk))?;

@@ -10,7 +10,7 @@ use std::{
 
 use kvkeep_net::Endpoint;
 use kvkeep_node::Holders;
-use kvkeep_protocol::{NamespaceId, data::Refusal, parity};
+use kvkeep_protocol::{NamespaceId, data::Refusal};
 use metrics::{Histogram, counter, histogram};
 
 use crate::{
@@ -54,10 +54,7 @@ impl Shared {
 
     /// A disk's place among the node's.
     pub fn drive(&self, namespace: NamespaceId) -> Result<usize, Refusal> {
-        parity::part_of(namespace)
-            .map(|_| 0)
-            .or_else(|| self.volumes.place_of(namespace))
-            .ok_or(Refusal::UnknownNamespace)
+        self.volumes.place_of(namespace).ok_or(Refusal::UnknownNamespace)
     }
 
     /// The local cache is scheduled as one more drive, after the disks.
@@ -66,9 +63,7 @@ impl Shared {
     }
 
     pub fn volume(&self, namespace: NamespaceId) -> Result<Arc<Volume>, Refusal> {
-        self.volumes
-            .get(parity::part_of(namespace).map_or_else(|| self.drive(namespace), Ok)?)
-            .ok_or(Refusal::UnknownNamespace)
+        self.volumes.get(self.drive(namespace)?).ok_or(Refusal::UnknownNamespace)
     }
 
     pub fn is_stopping(&self) -> bool {

@@ -158,13 +158,6 @@ pub struct Args {
     pub nodes: u16,
     #[arg(long, default_value = "1GiB", value_parser = parse_size, conflicts_with = "masters", help_heading = OWN_CLUSTER)]
     pub disk_size: u64,
-    /// Cut each block into so many slices, and store them with their XOR. See journal/parity.md
-    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(0..=4), value_name = "SLICES")]
-    #[arg(conflicts_with_all = ["masters", "peer", "groups", "copies", "disks_per_node"], help_heading = OWN_CLUSTER)]
-    pub parity: u32,
-    /// Store the slices, and leave the room for their XOR empty
-    #[arg(long, requires = "parity", help_heading = OWN_CLUSTER)]
-    pub only_cut: bool,
     /// Added to each master's command line, as in --master-arg=--lease=5s
     #[arg(long, value_name = "ARG", conflicts_with = "masters", help_heading = OWN_CLUSTER)]
     pub master_arg: Vec<OsString>,

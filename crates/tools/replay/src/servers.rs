@@ -13,8 +13,6 @@ pub struct Servers {
     pub failovers: u64,
     /// By the last primary.
     pub copies_made: u64,
-    /// By the clients, from parity.
-    pub mended_bytes: u64,
     /// The part of the disks that extra copies took at the end.
     pub extra_share: f64,
     /// The most that any one running process has held.
@@ -35,7 +33,6 @@ impl Servers {
         Ok(Self {
             failovers: after.iter().zip(before).map(|(after, before)| u64::from(after.epoch.0 - before.epoch.0)).sum(),
             copies_made: after.iter().map(|status| status.totals.copied).sum(),
-            mended_bytes: kvkeep::MENDED_BYTES.load(std::sync::atomic::Ordering::Relaxed),
             extra_share: extras as f64 / capacity.max(1) as f64,
             peak_node_memory: peak(&cluster.nodes),
             peak_master_memory: peak(&cluster.masters),

@@ -41,8 +41,7 @@ impl Load {
     /// A piece's buffer, and the bytes before it by which its read is due.
     fn place(&self, (index, piece): At) -> (usize, u64) {
         let slot = &self.slots[index];
-        let in_bands = slot.cut().zip(slot.pieces[piece].range).map(|(cut, range)| cut.bytes_before(range));
-        let offset = in_bands.unwrap_or(slot.bytes_of(&slot.pieces[piece]).start);
+        let offset = slot.bytes_of(&slot.pieces[piece]).start;
         let ahead = self.bytes_ahead[index].saturating_add(offset).min(self.wanted_bytes);
         match self.terms.recompute {
             Some(_) => (index, ahead),
@@ -56,16 +55,6 @@ impl Load {
     }
 
     pub(super) fn read_idle_pieces(&mut self, cx: &mut Context, index: usize) {
-        let slot = &mut self.slots[index];
-        if let Some(cut) = slot.cut().filter(|_| slot.pieces[0].share.is_none()) {
-            let shares = (0..cut.bands()).flat_map(|band| (0..cut.slices).map(move |slice| (band, slice)));
-            let piece = |(band, slice)| Piece {
-                share: Some((band, slice)),
-                range: Some(cut.range(band, slice)),
-                ..Piece::default()
-            };
-            slot.pieces = shares.map(piece).collect();
-        }
         let mut next = 0;
         while let Some(piece) = self.slots[index].pieces.get(next) {
             if piece.transfer().is_none() {
@@ -93,8 +82,6 @@ impl Load {
     fn read(&mut self, cx: &mut Context, (index, mut piece): At, copy: CopyAt) {
         let slot = &mut self.slots[index];
         slot.pieces[piece].stop(cx);
-        slot.aim(piece, &copy);
-        let is_parity = slot.is_parity(&copy);
         if slot.pieces[piece].range.is_some() && !serves_ranges(cx, &copy) {
             probe::reached("client: went back from ranges to a whole block");
             slot.pieces.iter_mut().for_each(|piece| piece.stop(cx));
@@ -107,7 +94,7 @@ impl Load {
         let node = (Some(copy.namespace) != cx.own_disk).then(|| copy.address.clone());
         let mut job = cx.transfers.job(&self.terms, self.place((index, piece)), node, self.request_to(index, &copy));
         let piece = &mut self.slots[index].pieces[piece];
-        job.begin.may_refer = self.is_fresh && piece.referral.is_none() && has_time_for_peers && !is_parity;
+        job.begin.may_refer = self.is_fresh && piece.referral.is_none() && has_time_for_peers;
         job.begin.range = piece.range;
         piece.read = Some((cx.begin_job(&self.terms, job), copy));
         self.reading.insert(index);
@@ -125,12 +112,6 @@ impl Load {
             && piece.copy() != Some(&best)
             && serves_ranges(cx, &best)
         {
-            if piece.share.is_some() {
-                let may_refer =
-                    self.is_fresh && !slot.is_parity(&best) && self.terms.deadline - cx.now >= referral::LEAST_TIME;
-                self.slots[index].aim(place, &best);
-                cx.transfers.change_range(id, self.slots[index].pieces[place].range, may_refer);
-            }
             cx.transfers.redirect(id, best.address.clone(), self.request_to(index, &best));
             self.slots[index].pieces[place].read = Some((id, best));
         }
@@ -280,8 +261,7 @@ impl Load {
         if pieces.len() == 1 || probe::broken(Guard::WholeBlocks) {
             return self.all_pieces_arrived(cx, index);
         }
-        let share = pieces.remove(piece).share;
-        self.slots[index].shares_come.extend(share);
+        pieces.remove(piece);
         self.note_idle(index);
     }
 

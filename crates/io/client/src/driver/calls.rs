@@ -1,11 +1,10 @@
 //! A call's beginning and end. Its completion is reported only after each of its gates has closed.
 
 use std::{
-    collections::HashMap,
     mem,
     ops::Range,
     panic::{self, AssertUnwindSafe},
-    sync::{Arc, Weak},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -15,7 +14,6 @@ use kvkeep_client_core::{
     encryption::{self, Secret},
 };
 use kvkeep_node_server::LocalDisks;
-use kvkeep_protocol::ObjectId;
 use tokio_util::sync::CancellationToken;
 
 use super::{Driver, OnDone};
@@ -25,7 +23,6 @@ use crate::{
     completion::Times,
     local_cache::{Local, Parts, Patience},
     operation::Prepared,
-    parity,
     planning::Planning,
 };
 
@@ -39,9 +36,6 @@ pub(super) struct Pending {
     pub parts: Parts,
     /// For each buffer, where it was last read from. The local cache counts only if it did not wait for a fetch.
     pub origins: Vec<Origin>,
-    /// By buffer, the blocks that have parity.
-    pub reading: HashMap<usize, Arc<parity::Reading>>,
-    pub writing: HashMap<usize, (ObjectId, Weak<parity::Writing>)>,
     pub kind: Kind,
     times: Times,
     stream: Option<Stream>,
@@ -89,8 +83,6 @@ impl Driver {
             encodings: Vec::new(),
             parts: Parts::default(),
             origins,
-            reading: HashMap::new(),
-            writing: HashMap::new(),
             kind,
             times,
             stream,

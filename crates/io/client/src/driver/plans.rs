@@ -46,13 +46,7 @@ impl Driver {
             Progress::Idle => return false,
             Progress::Done(encodings) => encodings,
         };
-        let stored = encodings.iter().zip(planning.sizes()).map(|(encoding, size)| {
-            match kvkeep_protocol::parity::Cut::of(size) {
-                Some(cut) => crate::parity::stored_bytes(cut, encoding) as u64,
-                None => encoding.stored_bytes(),
-            }
-        });
-        let stored = Vec::from_iter(stored);
+        let stored: Vec<_> = encodings.iter().map(|encoding| encoding.stored_bytes()).collect();
         let mut state = self.lock();
         state.calls.entry(call).and_modify(|pending| pending.encodings = encodings);
         state.machine.planned(self.now(), call, &stored);

@@ -6,13 +6,11 @@ use kvkeep_client_core::{Failure, Job, Origin, chunks::Download};
 use kvkeep_protocol::{
     Time,
     data::{DataRequest, TransferId},
-    parity::{Cut, slice_on},
 };
 
 use super::{Deferred, Driver, State};
 use crate::{
     gate::Gate,
-    parity::{Reading, Share, Writing, lengths},
     transfer::{Body, Transfer},
     transport::{OnEnd, Transport},
 };
@@ -67,27 +65,11 @@ impl State {
         // of its end, both of which close the gate. The reads that it runs into a buffer at one time ask for different
         // chunks, a `Download` gives only its own and each once, and an `Operation` pairs reads only with sinks.
         let gate = unsafe { Gate::open(pending.spans(buffers.clone())) };
-        let mut fillers = match (&body, &self.local) {
+        let fillers = match (&body, &self.local) {
             (Body::Write { .. }, Some(local)) => local.fillers_for_save(blocks, pending.patience),
             _ => pending.parts.fillers(buffers),
         };
-        let slice = begin.request.namespace().map(|member| slice_on(member, blocks.object));
-        let share = Cut::of(blocks.block_size).map(|cut| match slice.filter(|_| matches!(body, Body::Write { .. })) {
-            Some(slice) => {
-                let begun = pending.writing.get(&buffer).filter(|(object, _)| *object == blocks.object);
-                let rows = begun.and_then(|(_, rows)| rows.upgrade());
-                let rows = rows.unwrap_or_else(|| Arc::new(Writing::new(cut, fillers.clone())));
-                pending.writing.insert(buffer, (blocks.object, Arc::downgrade(&rows)));
-                fillers.clone_from(&rows.fillers);
-                Share::Write(rows, slice, lengths(cut, blocks.shape(), &pending.encodings[buffer], slice))
-            }
-            None => {
-                let rows = pending.reading.entry(buffer).or_insert_with(|| Arc::new(Reading::new(cut)));
-                Share::Read(rows.clone(), slice == Some(cut.slices))
-            }
-        });
-        let priority = begin.request.priority();
-        let transfer = Arc::new(Transfer { id, priority, generation, gate, body, fillers, share });
+        let transfer = Arc::new(Transfer { id, priority: begin.request.priority(), generation, gate, body, fillers });
         let transport: Arc<dyn Transport> = match node {
             Some(node) => self.sessions.to(&node),
             None => self.lent_disk.clone(),

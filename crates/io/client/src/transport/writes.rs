@@ -51,7 +51,6 @@ impl Writes {
         }
         let (place, bytes) = ((Reverse(transfer.priority), transfer.id), transfer.blocks().bytes());
         self.bytes += bytes;
-        let node_takes_parts = node_takes_parts && transfer.share.is_none();
         self.all.insert(place, Untaken { transfer, node_takes_parts, next_chunk: 0, at: 0, bytes });
     }
 
@@ -115,8 +114,7 @@ mod tests {
         #[allow(unsafe_code)]
         // SAFETY: it has no buffers.
         let gate = unsafe { Gate::open([]) };
-        let transfer =
-            Transfer { id: TransferId(1), priority: 0, generation: None, gate, body, fillers: Vec::new(), share: None };
+        let transfer = Transfer { id: TransferId(1), priority: 0, generation: None, gate, body, fillers: Vec::new() };
         (Arc::new(transfer), plans.iter().map(|plan| plan.encoded_len()).collect())
     }
 
