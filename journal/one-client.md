@@ -112,6 +112,32 @@ and did as well, so the guess is unproven.
 The host took part of the cores in that run. One client has at most half of its `streams` as lanes to one node, which is probably its limit there. A node now has up to 16 threads for
 each disk, and not 16 in all, which was not timed.
 
+A later run confirmed that limit. It had a debug build on a busy Intel machine, and took the median of 15 loads of 40 × 16 MiB.
+
+| | Time | Over eight nodes', turn by turn | CPU over the bare loop's |
+|---|---|---|---|
+| Eight nodes | 90 ms | 1 | 1.18 |
+| One node with eight disk files, and so 8 lanes | 116 ms | 1.34 | 1.11 |
+| That, with `streams=32`, and so 16 lanes | 97 ms | 1.09 | 1.13 |
+| The bare loop | 85 ms | 1.00 | 1 |
+
+The default is unchanged. With four nodes, 32 streams gained nothing above, and one block of 40 MB took 15.4 ms against 13.5. A limit that rises only while one node has all of a client's transfers is not built.
+
+## Each interface
+
+One run with a debug build, three cores at each end and two nodes. The load average was over 100, so times varied by half, and these are the client's CPU. C is a thin layer over Rust, which was not timed apart.
+
+| Microseconds of CPU for a call | C | Python | Queue | asyncio |
+|---|---|---|---|---|
+| Get 1 KiB | 650 | 760 | 700 | 980 |
+| Put 1 KiB | 1,290 | 1,270 | 1,210 | 1,500 |
+| Get 300 KiB | 850 | 1,030 | 960 | 1,260 |
+| Load 700 × 9 KiB | 8,700 | 9,500 | 9,400 | 9,700 |
+| Save 700 × 9 KiB | 12,200 | 13,000 | 13,200 | 13,600 |
+| Save 37 × 3 MB | 103,000 | 106,000 | 101,000 | 106,000 |
+
+The widest gap is asyncio's 200 to 400 µs on a short call. That includes starting and stopping the event loop, which the benchmark does for each call, so it was left. The run's time limit cut off the loads of 37 × 3 MB.
+
 ## What stands in the way
 
 - **Long loads** are bound by CPU: the bare loop itself reaches only 18.3 GB/s on these threads, and takes 0.80 of Mooncake's time for 630 KiB. The target of 0.65 needs fewer passes than the promises allow.
