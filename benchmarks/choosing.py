@@ -29,13 +29,18 @@ def keys_of(talk: int, length: int) -> list[bytes]:
     return [b"%015d/%016d" % (talk if depth >= SYSTEM else 0, depth) for depth in range(length)]
 
 
-def fill(file: str, talks: Sequence[int]) -> None:
-    """Each conversation goes to one group, and its system prompt to all."""
+def fill(file: str, talks: Sequence[int]) -> dict[int, int]:
+    """Saves the system prompt in every group, and each conversation where a choice says. Gives each one's group."""
+    homes, system = {}, keys_of(0, SYSTEM)
     with Client(file, timeout=60) as client:
+        for group in client.groups:
+            while set(client.in_group(group).save_prefix(system, system)) - {Status.SAVED, Status.EXISTS}:
+                time.sleep(0.01)
         for talk in talks:
-            keys, group = keys_of(talk, LENGTH - TURN), client.in_group(talk % len(client.groups))
-            group.save_prefix(keys[:SYSTEM], keys[:SYSTEM])
-            assert set(group.save_prefix(keys, keys[SYSTEM:])) == {Status.SAVED}
+            target = client.choose(keys := keys_of(talk, LENGTH - TURN)).target
+            assert set(target.save_prefix(keys, keys[SYSTEM:])) == {Status.SAVED}
+            homes[talk] = target.group
+    return homes
 
 
 def quantiles(times: list[float]) -> str:
@@ -58,7 +63,7 @@ def frozen(cluster: LocalCluster, group: int) -> Iterator[None]:
 
 
 def latency(cluster: LocalCluster, args: argparse.Namespace) -> None:
-    fill(cluster.cluster_file, talks := range(1, 200))
+    homes = fill(cluster.cluster_file, talks := range(1, 200))
     buffers = [bytearray(BLOCK) for _ in range(LENGTH)]
 
     def measure(label: str, client: Client, talks: Sequence[int]) -> None:
@@ -66,7 +71,7 @@ def latency(cluster: LocalCluster, args: argparse.Namespace) -> None:
         for number in range(args.loads):
             keys, chooses = keys_of(talk := random.choice(talks), LENGTH), number % 2
             began = time.perf_counter()
-            source = client.choose(keys).source if chooses else client.in_group(talk % args.groups)
+            source = client.choose(keys).source if chooses else client.in_group(homes[talk])
             chosen = time.perf_counter()
             loaded = source.load_prefix(keys, buffers)
             times["choice and load" if chooses else "load alone"].append(time.perf_counter() - began)
@@ -81,7 +86,7 @@ def latency(cluster: LocalCluster, args: argparse.Namespace) -> None:
         client.remove("connected")
         measure("calm", client, talks)
         with frozen(cluster, 0):
-            measure("frozen", client, [talk for talk in talks if talk % args.groups])
+            measure("frozen", client, [talk for talk in talks if homes[talk]])
 
 
 def offer(file: str, args: argparse.Namespace, talks: Sequence[int], start: float) -> tuple[int, int]:

@@ -260,7 +260,8 @@ def report_steps(merged: dict[str, Any], machines: list[Any]) -> None:
         prefix = f"step_{number + 1}_"
         figures = {key.removeprefix(prefix): value for key, value in merged.items() if key.startswith(prefix)}
         print(
-            "  {}: gets {on_time_share:.1%} on time, worst second {worst_second:.0%}, {on_time_gets_per_s:.0f}/s, "
+            "  {}: gets {on_time_share:.1%} on time, {late_share:.1%} late, {missed_share:.1%} missed, "
+            "{failed_share:.1%} unavailable, worst second {worst_second:.0%}, {on_time_gets_per_s:.0f}/s, "
             "median {get_p50_ms:.1f} ms, p99 {get_p99_ms:.0f}; puts {put_on_time_share:.1%}, {puts_per_s:.0f}/s, "
             "median {put_p50_ms:.1f} ms, p99 {put_p99_ms:.0f}, slowest {put_max_ms:.0f}".format(step, **figures)
         )

@@ -75,6 +75,10 @@ impl Report {
             self.measured(&key("on_time_gets_per_s"), gets.on_time as f64 / tally.step_s as f64)?;
             self.measured(&key("puts_per_s"), puts.done() as f64 / tally.step_s as f64)?;
             self.measured(&key("on_time_share"), gets.on_time_share())?;
+            let all = (gets.done() + gets.missed + gets.failed).max(1) as f64;
+            for (fate, keys) in [("late", gets.late), ("missed", gets.missed), ("failed", gets.failed)] {
+                self.measured(&key(&format!("{fate}_share")), keys as f64 / all)?;
+            }
             self.measured(&key("put_on_time_share"), puts.on_time_share())?;
             self.measured(&key("worst_second"), seconds(Kind::Get).map(Keys::on_time_share).fold(1.0, f64::min))?;
             for (kind, label) in KINDS {
