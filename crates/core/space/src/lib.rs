@@ -18,5 +18,5 @@ pub use headroom::{
 };
 pub use leads::Leads;
 pub use occupied::Occupied;
-pub use stripe::{Next, Stripe, WIDENING_BLOCKS, stripe_width};
+pub use stripe::{Next, Stripe, WIDENING_BLOCKS, stripe_width, stripe_width_among};
 pub use turns::{Turns, counted_room, weight};

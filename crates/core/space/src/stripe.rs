@@ -18,6 +18,13 @@ pub fn stripe_width(node_count: usize, footprint: u64) -> usize {
     (node_count.isqrt() as u64).min(runs).max(2) as usize
 }
 
+/// The same in one of several groups. A small group's square root would put a hot prefix on too few links, and a lost node cuts no
+/// more prefixes than in one cluster of all the groups' nodes. Past four nodes, the narrower stripe is worth more.
+pub fn stripe_width_among(groups: usize, node_count: usize, footprint: u64) -> usize {
+    let as_in_one = stripe_width(node_count * groups, footprint).min(4).min(node_count);
+    stripe_width(node_count, footprint).max(as_in_one)
+}
+
 /// A prefix, as far as it has been placed.
 #[derive(Debug)]
 pub struct Stripe<Node> {

@@ -73,4 +73,9 @@ fn a_prefix_widens_to_the_root_of_the_nodes_however_it_is_saved() {
 #[test]
 fn a_prefix_of_tiny_blocks_keeps_to_few_nodes() {
     assert_eq!([4, 16, 80, 2048].map(|kib| stripe_width(400, kib << 10)), [2, 4, 20, 20]);
+    let among = [(0, 4), (1, 4), (2, 4), (4, 4), (8, 3), (8, 9), (8, 50)];
+    assert_eq!(
+        among.map(|(groups, nodes)| kvkeep_space::stripe_width_among(groups, nodes, 2 << 20)),
+        [2, 2, 2, 4, 3, 4, 7]
+    );
 }

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use kvkeep_net::{Admin, AdminError};
-use kvkeep_protocol::admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, Role, StoredExtent};
+use kvkeep_protocol::admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, NotedGroup, Role, StoredExtent};
 
 use crate::{Cluster, Process, interrupted};
 
@@ -75,6 +75,18 @@ impl Cluster {
     /// The same for every group.
     pub fn statuses(&self) -> anyhow::Result<Vec<ClusterStatus>> {
         (0..self.spec.groups).map(|group| self.status_of(group)).collect()
+    }
+
+    /// Has several groups log each other, as `kvkeep init --add-group` would.
+    pub fn introduce_groups(&self) -> anyhow::Result<()> {
+        let ids = Vec::from_iter(self.statuses()?.iter().filter_map(|status| status.cluster));
+        for group in (0..ids.len()).filter(|_| ids.len() > 1) {
+            let mut admin = self.admin_of(group)?;
+            for &id in &ids {
+                admin.request(AdminRequest::NoteGroup(NotedGroup { id, is_retired: false }), PATIENCE)?;
+            }
+        }
+        Ok(())
     }
 
     fn wait_in(
