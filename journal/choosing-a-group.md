@@ -1,7 +1,8 @@
 # How does a client choose among groups?
 
-**Chosen:** it sends every group a sample of the prompt, loads from the one that holds most, and draws the group for new prompts with a bias against
+**Chosen:** it sends the groups a sample of the prompt, loads from the one that holds most, and draws the group for new prompts with a bias against
 busy ones. [Groups](../docs/groups.md) describes the result. The rule is in `core/client/choice.rs`.
+[Asking fewer groups](asking-fewer-groups.md) has since replaced whom a choice asks, and how long it waits.
 
 ## The problem
 
@@ -44,7 +45,7 @@ These are the chosen rule's hits over one group's, in the cases of `benchmarks/g
 | 16 groups | 99.6% (1.14) | 99.4% (1.14) | 97.9% (1.19) | 96.3% (1.17) | 97.7% (1.08) | 98.6% (1.08) |
 
 The long agents' cache is too small for their sessions, and one group hits only 58%. In the first table a group holds about a dozen of their prompts, and 16 groups keep 87%.
-No rule changed that by more than two points. The likely cause is that each group stores the system prompts and learns its policy alone, which was not measured.
+No rule changed that by more than two points. [What the loss is made of](asking-fewer-groups.md#hits) was measured later.
 
 **A new group** was added to three, at one request a second under a system prompt of 500 blocks (`benchmarks/choosing.py growth`). Its share is 25%. In its first four minutes it took
 32, 19, 15 and 27% of the blocks, and 7, 20, 15 and 27% of the saves. No load was short. That is one run of 60 requests a minute.

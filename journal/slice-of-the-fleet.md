@@ -29,7 +29,7 @@ Twelve steps of 15 s ran in one go. Each figure is the percent of gets that came
 
 **Neither collapse came back.** Each fault's cost ended within a few seconds, with 45,000 dials a second under way. But only the first quiet step passes the rig's own bar, so the misses of a point or two can't be told from the rig's noise.
 
-- **The keys that were unavailable are kvkeep's.** A node is away for 212 ms at the median, and a load that needs it waits only 50 ms. A second copy would cover those.
+- **The keys that were unavailable are kvkeep's.** A node is away for 212 ms at the median. A load waits for its disk only once that has mounted again, and then for 90 ms. A second copy would cover those.
 - **A promotion kept the disks in quarantine for 53 to 80 ms** in the first freeze, and 7% of that second's lookups were unavailable.
 - **The last quiet step is a slow primary.** Its host took 51 to 67% of its CPU for nine seconds. It said that both standbys lagged, though they were nearly idle, and it kept its role. In one second no get was on time.
 
