@@ -69,3 +69,40 @@ These are `bench policy` in the cases of `benchmarks/group_hits.py`, with 16 gro
 
 That cache holds under half of its sessions, so 2% of its space is 1.6% of its hits. Sixteen copies of eight system prompts of about 128 blocks take 1% of the space, and more while the popular ones change.
 That explains about a quarter of the loss. The rest is not traced. Each group learns its policy from 3,750 requests, but single caches of that size had 54.7, 55.4, 56.4 and 62.9% on four seeds, which is too wide a spread to tell.
+
+## On real processes
+
+These are `benchmarks/choosing.py` in a release build, on a virtual machine of 32 cores that ran nothing else. Its host took CPU, most of all in the run with four groups. Each group has three masters.
+The benchmark now saves each conversation where a choice says. All of its prompts are later turns, which is the best case: traffic with new prompts asks more groups, as the table above shows.
+
+| | Before, in an earlier run | After | Target |
+|---|---|---|---|
+| What a choice among 8 groups adds to the median load, ms | 0.97, 1.13, 1.08 | 0.67, 0.49 | 1 |
+| The same with one group frozen | | 0.52, 0.48 | 1 |
+| A choice's p99 then, ms | 1.7, 1.6, 1.6 | 1.09, 0.89 | 5 |
+| The busiest master's cores with 480 clients and 8 groups, at 19,400 choices a second | | 0.18 | 0.25 |
+| The same with 4 groups | 0.48, 0.48 | **0.40**, at 15,500 a second | 0.25 |
+
+The rows for cores are one run each, and every choice in them found its conversation. By arithmetic, two probes a choice at about 90 µs each put four groups at 0.3 cores even with perfect guesses.
+Four groups would need one probe a choice, and so the master's word on leaves, or a cheaper message.
+
+## The width of a prefix in a small group
+
+Four groups of four nodes put a prompt on two nodes, where one group of sixteen puts it on four. A group now takes the width that one cluster of all the nodes would, up to four. Groups of 16 nodes or more are unchanged.
+These are the whole scale model at 85 requests a second through a killed primary, for 20 s, on one seed and that same machine.
+
+| | On time, of LRU's hits | Of the bytes found |
+|---|---|---|
+| One group | 65.8 | 67.1 |
+| Four groups, two nodes wide | 44.6 | 45.8 |
+| Four groups, four nodes wide | 79.9 | 81.5 |
+
+**The capacity of four groups is still not shown.** The machine's CPUs waited 440 s for their host over these runs, and one group was far under the 90 to 99% that it has had at 100 a second. They show only a direction, once.
+
+## Restarts, dials and handovers
+
+| What [the slice](slice-of-the-fleet.md) lost | Outcome |
+|---|---|
+| Dials at a failover | A worker that has another master now dials a dead one once, and then waits. By its delays that is 3 dials in the first second, where it was 7. No fleet has measured it |
+| Keys that are unavailable while a node restarts | Not changed. A node is away for twice a load's 100 ms, so a longer wait only makes them late. 25 absences of 0.23 s, each cutting 60% of a tenth of the loads, are 2.3% of 15 s. It takes extra copies or a quicker mount |
+| Primaries that hand over for stalling | Not changed. Twelve in 17 minutes is one for each group in 11 minutes. If each costs what a promotion did in the slice, that is about 0.01% of the gets |
