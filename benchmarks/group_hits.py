@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The hits of 8 and 16 groups over those of one, the busiest group's writes over the mean, and how many groups a choice asks."""
+"""The hits of 8 and 16 groups over those of one, how busy the busiest group is, and how many a choice asks."""
 
 import argparse
 import json
