@@ -68,6 +68,8 @@ pub struct Job {
     /// A node or a peer. `None` for a read of the disk that this client lends, which needs no session.
     pub node: Option<Address>,
     pub begin: Begin,
+    /// Other workers have had these blocks lately and evicted them, so the local cache should keep them for the next reader.
+    pub is_reused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -118,6 +118,11 @@ impl Intake {
         terms
     }
 
+    /// The most bytes a second that have lately arrived.
+    pub fn best_rate(&self) -> f64 {
+        self.window as f64 / PERIOD.as_secs_f64()
+    }
+
     /// A source with no reads is forgotten.
     fn change_source(&mut self, source: &Address, change: impl FnOnce(&mut Source)) {
         let reads = self.sources.get_mut(source).expect("it has a read");
@@ -162,9 +167,10 @@ impl Intake {
         });
     }
 
-    /// A read has ended whole. Call it before [`Self::remove`].
-    pub fn arrived(&mut self, now: Time, place: Place, bytes: u64) {
-        if let Some((source, _)) = self.running.get(&place).filter(|(_, began)| now - *began < PERIOD) {
+    /// A large read has ended whole. Call it before [`Self::remove`]. One that had no place here still shows what the link carries.
+    pub fn arrived(&mut self, now: Time, place: Option<Place>, bytes: u64) {
+        let running = place.and_then(|place| self.running.get(&place));
+        if let Some((source, _)) = running.filter(|(_, began)| now - *began < PERIOD) {
             self.sources.get_mut(source).expect("it has this read").is_behind = false;
         }
         if now >= self.period_ends {
@@ -174,7 +180,7 @@ impl Intake {
         }
         self.arrived_in_period += bytes;
         self.window = self.window.max(self.arrived_in_period);
-        self.pace.bytes += bytes as f64;
+        self.pace.bytes += place.map_or(0.0, |_| bytes as f64);
     }
 
     /// The seconds that the reads which are due before then should take, with so many more bytes. Zero if the pace is unknown.

@@ -13,7 +13,7 @@ mod slots;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    mem,
+    iter, mem,
     ops::Range,
 };
 
@@ -28,7 +28,7 @@ use kvkeep_protocol::{
 
 use self::slots::Slots;
 use crate::{
-    Answer, CallError, Cause, Effect, Failure, Location, Origin, Outcome, Status, Stream, Wait,
+    Answer, CallError, Cause, Effect, Failure, Location, Origin, Outcome, Recompute, Status, Stream, Wait,
     context::{Context, Step, Task, unexpected_reply},
     recompute::{ON_TIME, can_catch_up},
     slot::{LocalTry, Slot},
@@ -70,6 +70,8 @@ pub(crate) struct Load {
     terms: Terms,
     goal: Goal,
     prefix: bool,
+    /// It is no part of a prefix that was located before.
+    is_whole_prefix: bool,
     /// Its objects come from its own lookup. Only then may a local cache give them, since those keep what has been removed.
     is_fresh: bool,
     /// It asks for one object, and not for whatever its key holds.
@@ -131,6 +133,7 @@ impl Load {
             terms,
             goal,
             prefix,
+            is_whole_prefix: prefix,
             is_fresh: true,
             is_of_object: false,
             owes_use: false,
@@ -180,15 +183,18 @@ impl Load {
     /// Part of a prefix that has been located.
     pub fn of_located(
         cx: &Context,
-        terms: Terms,
+        mut terms: Terms,
         locations: Vec<Location>,
         capacities: &[u64],
         stream: Option<(Stream, usize)>,
     ) -> Self {
+        if let (None, Some((stream, first))) = (terms.recompute, &stream) {
+            terms.recompute = stream.implied_rate(cx.now, *first..first.saturating_add(locations.len()));
+        }
         let is_current = stream.as_ref().is_some_and(|(stream, _)| stream.is_current(cx.now, cx.removals));
         let keys = locations.iter().map(|location| location.key).collect();
         let mut load = Self::new(terms, Goal::Bytes, true, keys, capacities);
-        load.unasked_from = locations.len();
+        (load.unasked_from, load.is_whole_prefix) = (locations.len(), false);
         let mut index = 0;
         let ranges = locations.chunk_by(Location::is_followed_by);
         for part in ranges.flat_map(|range| range.chunks(blocks_to_a_read(range[0].size))) {
@@ -327,6 +333,20 @@ impl Load {
         }
     }
 
+    /// Whether it is a prefix with no recompute rate, among enough other loads that it should keep the pace of its timeout.
+    fn lacks_a_rate(&self, cx: &Context) -> bool {
+        self.prefix && self.terms.recompute.is_none() && cx.transfers.is_crowded(cx.now)
+    }
+
+    /// A caller that gave only a timeout gets all of it, unless it is other loads that keep this one from finishing.
+    fn must_go_on(&self, cx: &Context) -> bool {
+        let Terms { id, deadline, recompute: Some(rate @ Recompute { is_implied: true, .. }), .. } = self.terms else {
+            return false;
+        };
+        let waits_for_a_fault = cx.transfers.seconds_to_finish(cx.now, id, deadline, 0).is_none();
+        waits_for_a_fault || !cx.transfers.has_outrun(rate.bytes_per_second.get())
+    }
+
     fn is_hopeless(&self, cx: &Context) -> bool {
         let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
         let end = recompute.end(began, self.wanted_bytes);
@@ -340,7 +360,9 @@ impl Load {
         let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
         let wanted = self.wanted_bytes;
         let seconds = cx.transfers.seconds_to_finish(cx.now, id, recompute.end(began, wanted), self.unasked_bytes());
-        seconds.is_some_and(|seconds| recompute.may_lag(began, cx.now, wanted, seconds))
+        let (head, all) = (self.bytes_into_prefix(self.head) as f64, (recompute.bytes_before + wanted + recompute.bytes_after) as f64);
+        let (f0, f1) = (knob!("F0", 1), knob!("F1", 1));
+        seconds.is_some_and(|seconds| recompute.may_lag(began, cx.now, wanted, seconds * (f0 + (f1 - f0) * head / all)))
     }
 
     /// When all that it wants is due. A lookup that has no buffers goes by the size that its caller expects, or else by the
@@ -561,6 +583,10 @@ impl Load {
         if let Some((id, _)) = self.lookup.take() {
             cx.masters.forget(id);
         }
+        if let Some(member) = self.stream.as_ref().filter(|_| self.goal == Goal::Location && self.lacks_a_rate(cx)) {
+            let found = self.slots.from(0).iter().map_while(|slot| slot.stored.as_ref().filter(|_| slot.is_hit()));
+            member.imply_rate(&self.terms, found.flat_map(|run| iter::repeat_n(run.size, run.count.into())));
+        }
         cx.to_wake.extend(self.stream.take().and_then(|member| member.leave(cx.now)));
         self.stopwatch.switch(cx.now, None);
         cx.effects.push(Effect::Waited(self.terms.id, self.stopwatch.waits));
@@ -602,7 +628,18 @@ impl Task for Load {
         if self.open == 0 {
             return Step::Done(self.outcome(cx));
         }
-        if self.cut_at.is_some_and(|at| at <= cx.now) && self.should_catch_up(cx) {
+        if knob!("EARLY", 0) > 0.0 && self.leads && self.goal == Goal::Bytes && self.watch_at.is_some_and(|at| at <= cx.now) && cx.transfers.is_crowded(cx.now)
+            && let Terms { id, began, recompute: Some(recompute), .. } = self.terms {
+            let end = recompute.end(began, self.wanted_bytes);
+            let got = self.slots.from(self.head).first().map_or(0, |slot| slot.pieces.first().map_or(0, |piece| slot.bytes_of(piece).start));
+            let is_behind = cx.now > recompute.due(began, self.bytes_ahead[self.head] + got) + ON_TIME.mul_f64(knob!("BEHIND", 1));
+            if is_behind && self.cut_at.is_none() && cx.transfers.seconds_to_finish(cx.now, id, end, self.unasked_bytes()).is_some_and(|seconds| !can_catch_up(seconds / knob!("EARLY", 0), end - cx.now)) && !self.must_go_on(cx) {
+                cx.transfers.ran_out(self.terms.id);
+                return Step::Done(self.give_up(cx, None));
+            }
+        }
+        if knob!("EARLY", 0) > 0.0 && self.terms.recompute.is_some() { self.watch_at.get_or_insert(cx.now + TRANSFER_TICK); }
+        if self.cut_at.is_some_and(|at| at <= cx.now) && (self.should_catch_up(cx) || self.must_go_on(cx)) {
             self.cut_at = None;
             self.chose_to_lag = true;
         }
@@ -619,6 +656,10 @@ impl Task for Load {
         if self.watch_at.is_some_and(|at| at <= cx.now) {
             self.watch_at = Some(cx.now + TRANSFER_TICK);
             self.move_overdue_reads(cx);
+        }
+        let is_about_to_read = !self.has_begun_reading && self.unasked_from == self.len() && !self.to_read.is_empty();
+        if is_about_to_read && self.goal == Goal::Bytes && self.is_whole_prefix && self.lacks_a_rate(cx) {
+            self.terms.recompute = Recompute::implied(self.wanted_bytes, self.terms.timeout());
         }
         self.terms.load_bytes =
             (self.goal == Goal::Bytes).then(|| self.bytes_in_front().saturating_add(self.wanted_bytes));

@@ -105,6 +105,8 @@ struct Node {
     busy_until: Time,
     /// What it last said that a byte takes. Zero if it has never had a queue.
     micros_per_byte: f64,
+    /// Of a peer: its session was last given several lanes.
+    is_wide: bool,
     quiet_for: Duration,
     last_stall: Option<Time>,
     /// It fell silent or ignored a ping, and has answered none since.
@@ -209,6 +211,12 @@ impl Nodes {
         self.doubt(address) + self.nodes.get(address).map_or(Duration::ZERO, |node| node.busy_until - now)
     }
 
+    /// The part of its backlog that is not this client's own transfers.
+    pub fn backlog_of_others(&self, now: Time, address: &Address) -> Duration {
+        let Some(node) = self.nodes.get(address) else { return Duration::ZERO };
+        (node.busy_until - now).saturating_sub(Duration::from_micros((node.micros_per_byte * node.bytes as f64) as u64))
+    }
+
     /// What to add to a node's expected wait, when there is a choice of copies.
     pub fn risk_of_stall(&self, now: Time, copy: &CopyAt) -> Duration {
         let last = self.nodes.get(&copy.address).and_then(|node| node.last_stall);
@@ -250,6 +258,11 @@ impl Nodes {
     /// How many lanes should carry large objects.
     pub fn width(&self, address: &Address) -> usize {
         self.nodes.get(address).map_or(1, |node| (node.rate.per_second() / LANE_RATE).ceil() as usize)
+    }
+
+    /// Notes whether a peer's session now has several lanes, and gives whether it had.
+    pub fn note_wide(&mut self, address: &Address, is_wide: bool) -> bool {
+        self.nodes.get_mut(address).is_some_and(|node| mem::replace(&mut node.is_wide, is_wide))
     }
 
     pub fn is_quiet(&self, address: &Address) -> bool {

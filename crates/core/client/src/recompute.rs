@@ -27,12 +27,21 @@ pub struct Recompute {
     pub spent: Duration,
     pub bytes_before: u64,
     pub bytes_after: u64,
+    /// The caller gave no rate, and this is the least that meets its timeout.
+    pub is_implied: bool,
 }
 
 impl Recompute {
     /// For a load that is one call.
     pub fn at(bytes_per_second: NonZeroU64) -> Self {
-        Self { bytes_per_second, spent: Duration::ZERO, bytes_before: 0, bytes_after: 0 }
+        Self { bytes_per_second, spent: Duration::ZERO, bytes_before: 0, bytes_after: 0, is_implied: false }
+    }
+
+    /// The rate at which a load of so many bytes is due at its timeout. `None` if that leaves no time to keep a pace in.
+    pub(crate) fn implied(bytes: u64, timeout: Duration) -> Option<Self> {
+        let time = timeout.checked_sub(ON_TIME).filter(|time| !time.is_zero())?;
+        let rate = NonZeroU64::new((bytes as f64 / time.as_secs_f64()) as u64)?;
+        Some(Self { is_implied: true, ..Self::at(rate) })
     }
 
     pub(crate) fn bytes_in(&self, time: Duration) -> u64 {

@@ -29,6 +29,7 @@ pub(crate) struct Referral {
     gone: Vec<Address>,
     asked: Option<Asked>,
     met_busy_peer: bool,
+    met_empty_peer: bool,
     /// Its load asks for only a [window](crate::intake) at a time.
     is_windowed: bool,
 }
@@ -60,6 +61,7 @@ impl Referral {
             gone: Vec::new(),
             asked: None,
             met_busy_peer: false,
+            met_empty_peer: false,
             is_windowed: false,
         }
     }
@@ -72,6 +74,11 @@ impl Referral {
     /// The read from a peer, if one is being asked.
     pub fn transfer(&self) -> Option<TransferId> {
         self.asked.as_ref().map(|asked| asked.id)
+    }
+
+    /// Whether the peers that had the blocks have evicted them, as far as they were asked.
+    pub fn came_too_late(&self) -> bool {
+        self.met_empty_peer && !self.met_busy_peer && knob!("KEEP", 1) > 0.0
     }
 
     pub fn give_up_at(&self) -> Option<Time> {
@@ -153,6 +160,7 @@ impl Referral {
                 probe::reached("client: a peer lacked the object");
                 metrics::counter!("kvkeep_client_peer_misses_total").increment(1);
                 cx.peers.answered(&peer);
+                self.met_empty_peer = true;
                 self.gone.push(peer);
             }
             Err(_) => {
@@ -166,7 +174,7 @@ impl Referral {
     pub fn leave_if_busier(&mut self, cx: &mut Context, backlog: Backlog) -> bool {
         self.met_busy_peer = true;
         let elsewhere = self.best_peer(cx).map_or(cx.transfers.nodes.backlog(cx.now, &self.node), |(_, wait)| wait);
-        let is_busier = backlog.is_worse_than(elsewhere);
+        let is_busier = backlog.is_worse_than(elsewhere + if self.best_peer(cx).is_none() { ON_TIME.mul_f64(knob!("STAY", 0)) } else { Duration::ZERO });
         if is_busier {
             self.stop(cx);
         }

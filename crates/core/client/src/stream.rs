@@ -18,7 +18,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::CallId;
+use crate::{CallId, Recompute, timing::Terms};
 
 /// Far longer than a caller takes to empty a buffer.
 const HELD_AFTER: Duration = Duration::from_secs(1);
@@ -38,6 +38,8 @@ struct State {
     gap: Option<(usize, u64)>,
     /// The bytes up to the end of the last read so far.
     asked_bytes: u64,
+    /// If its timeout gives it a rate: that, when it began, and the bytes before each block and then of all.
+    implied: Option<(Recompute, Time, Vec<u64>)>,
 }
 
 /// One call's place in a stream.
@@ -68,6 +70,14 @@ impl Stream {
         state.removals.is_some()
     }
 
+    /// The rate that its timeout gives it, for a read of these blocks that begins now.
+    pub(crate) fn implied_rate(&self, now: Time, blocks: Range<usize>) -> Option<Recompute> {
+        let state = self.state();
+        let (rate, began, before) = state.implied.as_ref()?;
+        let (bytes_before, bytes_after) = (*before.get(blocks.start)?, before.last()? - before.get(blocks.end)?);
+        Some(Recompute { spent: now - *began, bytes_before, bytes_after, ..*rate })
+    }
+
     /// A read begins at this block, and is for these bytes of the prefix.
     pub(crate) fn join(self, first: usize, bytes: Range<u64>, call: CallId) -> Member {
         let mut state = self.state();
@@ -90,6 +100,14 @@ impl Stream {
 }
 
 impl Member {
+    /// Its lookup has found blocks of these sizes, which are to keep the pace that its timeout implies.
+    pub fn imply_rate(&self, terms: &Terms, sizes: impl Iterator<Item = u64>) {
+        let mut before = vec![0u64];
+        sizes.for_each(|size| before.push(before[before.len() - 1].saturating_add(size)));
+        let rate = Recompute::implied(before[before.len() - 1], terms.timeout());
+        self.stream.state().implied = rate.map(|rate| (rate, terms.began, before));
+    }
+
     /// As [`Stream::end_at`], for a block counted from this call's first.
     pub fn end_at(&self, index: usize, bytes: u64) -> Vec<CallId> {
         self.stream.end_at(self.first + index, bytes)

@@ -45,7 +45,7 @@ impl Tally {
 
     /// Counts a load. Only its first `asked` slots can be misses, since a probe has counted the rest.
     pub fn loaded(&mut self, now: Time, terms: &Terms, is_prefix: bool, asked: usize, slots: &[Slot]) {
-        let due = terms.due(slots.iter().filter_map(Slot::bytes).sum());
+        let due = terms.on_time_until(slots.iter().filter_map(Slot::bytes).sum());
         let mut outcomes = Outcomes::default();
         // A block of a prefix is of no use before those ahead of it have come.
         let mut head_arrived = terms.began;

@@ -27,7 +27,12 @@ impl Terms {
         self.deadline - self.began
     }
 
-    /// Until when so many of a load's leading bytes are on time.
+    /// Until when so many of a load's leading bytes count as on time, in reports. A long timeout excuses nothing there.
+    pub fn on_time_until(&self, bytes: u64) -> Time {
+        Self { recompute: self.recompute.filter(|recompute| !recompute.is_implied), ..*self }.due(bytes)
+    }
+
+    /// When so many of a load's leading bytes are due.
     pub fn due(&self, bytes: u64) -> Time {
         match self.recompute {
             Some(recompute) => recompute.due(self.began, bytes),

@@ -18,10 +18,15 @@ use crate::{
     intake::{Intake, Place, Waiting},
     lanes::Lanes,
     nodes::{Action, Nodes},
-    recompute::Left,
+    pressing::Pressing,
+    recompute::{Left, ON_TIME},
     timing::{Terms, millis},
     turns::Turns,
 };
+
+/// A client is crowded once a node or peer has this much to send to others first, and stays so through a few loads.
+const CROWDED_FROM: Duration = ON_TIME;
+const CROWDED_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) struct Transfers {
     pub nodes: Nodes,
@@ -30,10 +35,12 @@ pub(crate) struct Transfers {
     directions: [Turns; 2],
     lanes: [Lanes; 2],
     intake: Intake,
+    pressing: Pressing,
     /// Those that have ended, and whose calls have not been told.
     ended: Vec<Ended>,
     last_id: u64,
     tick_at: Option<Time>,
+    crowded_until: Time,
 }
 
 struct Transfer {
@@ -79,14 +86,8 @@ impl Transfer {
         self.job.node.is_some() && self.bytes() >= BULK_BYTES
     }
 
-    fn width(&self, nodes: &Nodes, lanes: &[Lanes; 2]) -> Option<Effect> {
-        let node = self.job.node.as_ref().filter(|_| self.needs_turn())?;
-        let width = nodes.width(node);
-        // A first further lane is for writes, which a peer never gets. A client's peers are many flows already.
-        if let DataRequest::Cached(_) = self.job.begin.request {
-            return (width > 1).then(|| Effect::Width(node.clone(), width));
-        }
-        Some(Effect::Width(node.clone(), lanes.iter().map(Lanes::width).fold(width, usize::max)))
+    fn is_from_peer(&self) -> bool {
+        matches!(self.job.begin.request, DataRequest::Cached(_))
     }
 
     fn leave_turn(&mut self, directions: &mut [Turns; 2]) {
@@ -98,9 +99,9 @@ impl Transfer {
 
 impl Transfers {
     pub fn new(Settings { streams, streams_per_node }: Settings) -> Self {
-        let (nodes, all, intake, ended) = Default::default();
+        let (nodes, all, intake, pressing, ended) = Default::default();
         let (directions, lanes) = ([streams; 2].map(Turns::new), [streams_per_node; 2].map(Lanes::new));
-        Self { nodes, all, directions, lanes, intake, ended, last_id: 0, tick_at: None }
+        Self { nodes, all, directions, lanes, intake, pressing, ended, last_id: 0, tick_at: None, crowded_until: Time::default() }
     }
 
     /// `buffer` is the index of the call's buffer, and the bytes in those before it.
@@ -115,7 +116,7 @@ impl Transfers {
         let id = TransferId(self.last_id);
         let begin =
             Begin { id, call: terms.id.0, bytes_ahead, time_left_ms: 0, may_refer: false, request, range: None };
-        Job { call: terms.id, buffer, node, begin }
+        Job { call: terms.id, buffer, node, begin, is_reused: false }
     }
 
     pub fn begin(&mut self, now: Time, terms: &Terms, job: Job, out: &mut Vec<Effect>) -> TransferId {
@@ -167,13 +168,29 @@ impl Transfers {
             let all = begin.request.blocks().bytes();
             let rest = all - begin.range.map_or(0, |range| range.bytes(all).start);
             let expiry = recompute.read_expiry(terms.began, begin.bytes_ahead + rest);
-            begin.time_left_ms = begin.time_left_ms.min(millis(expiry - now));
+            if !recompute.is_implied || knob!("EXPIRE", 0) > 0.0 {
+                begin.time_left_ms = begin.time_left_ms.min(millis(expiry - now));
+            }
             // A node allows a nanosecond for each byte ahead.
             begin.bytes_ahead = (terms.due(begin.bytes_ahead).min(terms.deadline) - now).as_nanos() as u64;
         }
         out.push(Effect::Start(transfer.job.clone()));
-        out.extend(transfer.width(&self.nodes, &self.lanes));
+        if let (true, Some(node)) = (transfer.needs_turn(), transfer.job.node.clone()) {
+            let is_peer = transfer.is_from_peer();
+            out.extend(self.width(now, node, is_peer));
+        }
         self.tick_at.get_or_insert(now + TRANSFER_TICK);
+    }
+
+    /// For a session that has large transfers, or has just had.
+    fn width(&mut self, now: Time, node: Address, is_peer: bool) -> Option<Effect> {
+        let width = self.nodes.width(&node).max(self.pressing.width(now, &node));
+        // A first further lane is for writes, which a peer never gets. A client's peers are many flows already.
+        if is_peer {
+            let was_wide = self.nodes.note_wide(&node, width > 1);
+            return (width > 1 || was_wide).then_some(Effect::Width(node, width));
+        }
+        Some(Effect::Width(node, self.lanes.iter().map(Lanes::width).fold(width, usize::max)))
     }
 
     /// A read that may leave the [`Intake`] now. It does with [`Self::start_read`].
@@ -194,6 +211,7 @@ impl Transfers {
             return;
         };
         let terms = self.intake.start(now, *place, source);
+        self.pressing.begin(source, *place);
         self.start(now, &terms, id, out);
     }
 
@@ -265,8 +283,22 @@ impl Transfers {
     pub fn queued(&mut self, now: Time, id: TransferId, backlog: Backlog) -> Option<(CallId, usize)> {
         self.heard_of(id);
         let transfer = self.all.get(&id)?;
-        self.nodes.set_backlog(now, transfer.job.node.as_ref()?, transfer.bytes(), backlog);
+        let node = transfer.job.node.as_ref()?;
+        self.nodes.set_backlog(now, node, transfer.bytes(), backlog);
+        if self.nodes.backlog_of_others(now, node) >= CROWDED_FROM {
+            self.crowded_until = now + CROWDED_FOR;
+        }
         Some((transfer.job.call, transfer.job.buffer))
+    }
+
+    /// Whether other clients' reads have lately been in the way of this one's.
+    pub fn is_crowded(&self, now: Time) -> bool {
+        now < self.crowded_until && knob!("IMPLY", 1) > 0.0
+    }
+
+    /// Whether the client has lately had bytes faster than this.
+    pub fn has_outrun(&self, bytes_per_second: u64) -> bool {
+        self.intake.best_rate() > bytes_per_second as f64
     }
 
     /// The transfer's node has said something of it. That may be its only word between two ticks.
@@ -290,7 +322,9 @@ impl Transfers {
     /// Does nothing if the transfer has ended already.
     pub fn finish(&mut self, now: Time, id: TransferId, result: Result<(), Failure>, out: &mut Vec<Effect>) {
         let Some(transfer) = self.remove(now, id, result.is_ok()) else { return };
-        out.extend(transfer.width(&self.nodes, &self.lanes));
+        if let Some(node) = transfer.job.node.clone().filter(|_| transfer.needs_turn()) {
+            out.extend(self.width(now, node, transfer.is_from_peer()));
+        }
         self.ended.push(Ended { id, call: transfer.job.call, buffer: transfer.job.buffer, result });
     }
 
@@ -302,11 +336,12 @@ impl Transfers {
         let mut transfer = self.all.remove(&id)?;
         transfer.leave_turn(&mut self.directions);
         self.directions[transfer.direction()].stop_waiting(transfer.job.call, id);
+        if finished && transfer.needs_turn() && transfer.direction() == 0 {
+            self.intake.arrived(now, transfer.in_intake, transfer.bytes());
+        }
         if let Some(place) = transfer.in_intake {
-            if finished {
-                self.intake.arrived(now, place, transfer.bytes());
-            }
             self.intake.remove(now, place);
+            transfer.job.node.iter().for_each(|source| self.pressing.end(source, place));
         }
         if let (Some(node), Some(_)) = (&transfer.job.node, &transfer.running) {
             self.nodes.end(now, node, transfer.bytes(), finished);
@@ -366,6 +401,10 @@ impl Transfers {
             return;
         }
         self.intake.tick(now);
+        for (_, id) in self.pressing.firsts() {
+            let (source, is_peer) = (self.all[&id].job.node.clone(), self.all[&id].is_from_peer());
+            out.extend(source.and_then(|source| self.width(now, source, is_peer)));
+        }
         for transfer in self.all.values() {
             if let (Some(node), Some(running)) = (&transfer.job.node, &transfer.running) {
                 self.nodes.has_waited(node, now - running.since);

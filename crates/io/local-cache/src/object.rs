@@ -232,13 +232,14 @@ struct Progress {
     end: usize,
     /// The bytes before `end` that wait to be written together. They begin a block of the file system.
     gathered: Vec<u8>,
+    is_reused: bool,
 }
 
 impl Fill {
     pub(crate) fn new(place: Place) -> Self {
         let (unwritten, end) =
             (place.shape().chunks() as usize, table_bytes(place.shape()).next_multiple_of(BLOCK_BYTES));
-        let progress = Progress { rows: vec![None; unwritten], unwritten, end, gathered: Vec::new() };
+        let progress = Progress { rows: vec![None; unwritten], unwritten, end, gathered: Vec::new(), is_reused: false };
         Self { place, progress: Mutex::new(progress) }
     }
 
@@ -264,9 +265,15 @@ impl Fill {
         self.place.shared.with(|state| state.log.append(Event::Borrow { name: self.place.name }));
     }
 
+    /// Says that other machines' caches have had the object and evicted it before this use. It is then protected at once, as one
+    /// is that returns to this cache. Call it before the last chunk.
+    pub fn mark_reused(&self) {
+        self.progress.lock().unwrap().is_reused = true;
+    }
+
     fn try_write(&self, index: u32, stored: &[u8], checksum: u64) -> io::Result<()> {
         // Linux lets only one buffered write into a file at a time, so holding this costs nothing.
-        let Progress { rows, unwritten, end, gathered } = &mut *self.progress.lock().unwrap();
+        let Progress { rows, unwritten, end, gathered, is_reused } = &mut *self.progress.lock().unwrap();
         let (offset, row @ None) = (*end, &mut rows[index as usize]) else { return Ok(()) };
         *row = Some((offset as u32, stored.len() as u32, checksum));
         let is_still_held = if self.blocks().block_size >= GATHERED_BELOW {
@@ -280,7 +287,7 @@ impl Fill {
             ready == 0 || self.write_if_held(at, gathered.drain(..ready).as_slice())?
         };
         *unwritten -= usize::from(is_still_held);
-        if *unwritten == 0 { self.finish(rows, *end) } else { Ok(()) }
+        if *unwritten == 0 { self.finish(rows, *end, *is_reused) } else { Ok(()) }
     }
 
     /// The pages of a claim that was dismissed may be another object's by now.
@@ -292,7 +299,7 @@ impl Fill {
         shared.without_pulse(|| self.place.write(offset, bytes)).map(|()| true)
     }
 
-    fn finish(&self, rows: &[Option<Row>], end: usize) -> io::Result<()> {
+    fn finish(&self, rows: &[Option<Row>], end: usize, is_reused: bool) -> io::Result<()> {
         let Place { shared, name, ticket, .. } = &self.place;
         let mut table = rows.iter().flatten().map(borsh::to_vec).collect::<io::Result<Vec<_>>>()?.concat();
         if self.place.has_digests() {
@@ -302,6 +309,9 @@ impl Fill {
         shared.without_pulse(|| self.place.write(0, &table))?;
         let finish = Event::Finish { name: *name, ticket: *ticket, pages: pages_for(end as u64) };
         shared.with(|state| state.end_claim(*ticket, finish));
+        if is_reused {
+            shared.with(|state| state.log.append(Event::Use { name: *name }));
+        }
         Ok(())
     }
 

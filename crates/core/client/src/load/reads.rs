@@ -96,6 +96,7 @@ impl Load {
         let piece = &mut self.slots[index].pieces[piece];
         job.begin.may_refer = self.is_fresh && piece.referral.is_none() && has_time_for_peers;
         job.begin.range = piece.range;
+        job.is_reused = piece.referral.as_ref().is_some_and(Referral::came_too_late);
         piece.read = Some((cx.begin_job(&self.terms, job), copy));
         self.reading.insert(index);
     }
@@ -225,7 +226,7 @@ impl Load {
             };
         };
         let end = self.bytes_ahead[index] + slot.bytes().expect("it was found");
-        let is_late = self.goal != Goal::Prefetch && cx.now > self.terms.due(end);
+        let is_late = self.goal != Goal::Prefetch && cx.now > self.terms.on_time_until(end);
         let is_overloaded = result == Err(Failure::Refused(Refusal::Overloaded));
         if is_late && result.is_ok() || is_overloaded {
             slot.report_slow(cx, key, place);

@@ -42,7 +42,7 @@ impl State {
         self.machine.progressed(now, self.transfers.values().filter_map(|(transfer, _)| progress(transfer)));
     }
 
-    pub(super) fn start(&mut self, Job { call, buffer, node, begin }: Job, deferred: &mut Deferred) {
+    pub(super) fn start(&mut self, Job { call, buffer, node, begin, is_reused }: Job, deferred: &mut Deferred) {
         let pending = self.calls.get_mut(&call).expect("the call is not done");
         let (blocks, id) = (begin.request.blocks(), begin.id);
         let buffers = buffer..buffer + blocks.count();
@@ -69,6 +69,7 @@ impl State {
             (Body::Write { .. }, Some(local)) => local.fillers_for_save(blocks, pending.patience),
             _ => pending.parts.fillers(buffers),
         };
+        fillers.iter().flatten().filter(|_| is_reused).for_each(|filler| filler.mark_reused());
         let transfer = Arc::new(Transfer { id, priority: begin.request.priority(), generation, gate, body, fillers });
         let transport: Arc<dyn Transport> = match node {
             Some(node) => self.sessions.to(&node),

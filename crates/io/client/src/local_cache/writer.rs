@@ -8,7 +8,7 @@ use std::{
     io,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
         mpsc::{self, Receiver, Sender},
     },
     thread,
@@ -53,6 +53,7 @@ struct Chunk {
     checksum: u64,
     /// Of its copy on a node, unless it came from a peer.
     generation: Option<ExtentGeneration>,
+    is_reused: bool,
     stored: Vec<u8>,
     arrived: Instant,
     /// After this, other sharers are better off fetching the object than waiting for it.
@@ -103,6 +104,7 @@ impl Writer {
             id: FillerId { number: self.last_filler.fetch_add(1, Relaxed), looked_up: patience.looked_up },
             longest_wait: patience.longest_wait,
             stage: Mutex::new(stage),
+            is_reused: false.into(),
             orders: self.orders.clone(),
             backlog: self.backlog.clone(),
         })
@@ -178,6 +180,9 @@ impl Chunk {
         if self.generation.is_none() && index == 0 {
             fill.mark_borrowed();
         }
+        if self.is_reused {
+            fill.mark_reused();
+        }
         fill.write(index, &self.stored, self.checksum);
         true
     }
@@ -206,6 +211,7 @@ pub(crate) struct Filler {
     id: FillerId,
     longest_wait: Duration,
     stage: Mutex<Stage>,
+    is_reused: AtomicBool,
     orders: Sender<Order>,
     backlog: Arc<Backlog>,
 }
@@ -220,11 +226,17 @@ enum Stage {
 }
 
 impl Filler {
+    /// See [`Fill::mark_reused`].
+    pub fn mark_reused(&self) {
+        self.is_reused.store(true, Relaxed);
+    }
+
     /// `index` counts from the start of the run.
     pub fn keep(&self, index: u32, checksum: u64, stored: &[u8], generation: Option<ExtentGeneration>) {
         if self.takes_chunk() {
             let (stored, longest_wait) = (self.backlog.hold(stored), self.longest_wait);
-            let chunk = Chunk { index, checksum, generation, stored, arrived: Instant::now(), longest_wait };
+            let is_reused = self.is_reused.load(Relaxed);
+            let chunk = Chunk { index, checksum, generation, is_reused, stored, arrived: Instant::now(), longest_wait };
             self.send(Order::Write(self.id, chunk));
         }
     }
