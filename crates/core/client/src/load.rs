@@ -30,7 +30,7 @@ use self::slots::Slots;
 use crate::{
     Answer, CallError, Cause, Effect, Failure, Location, Origin, Outcome, Recompute, Status, Stream, Wait,
     context::{Context, Step, Task, unexpected_reply},
-    recompute::{ON_TIME, can_catch_up},
+    recompute::{ON_TIME, can_catch_up, cannot_finish},
     slot::{LocalTry, Slot},
     stream::Member,
     timing::{Backoff, Terms, earliest},
@@ -99,7 +99,7 @@ pub(crate) struct Load {
     reading: BTreeSet<usize>,
     /// The local cache's answers that wait for a read to reach them or end. By their first keys: their ends, and whether they loaded.
     local_answers: BTreeMap<usize, (usize, bool)>,
-    /// When to look for overdue reads, if any has another copy or is from a peer.
+    /// When to look for overdue reads, if any has another copy or is from a peer, or the load has a pace to keep.
     watch_at: Option<Time>,
     /// The block that a prefix is waiting for, until when, and its answer if it does not come.
     awaited: Option<(usize, Time, Answer)>,
@@ -338,13 +338,12 @@ impl Load {
         self.prefix && self.terms.recompute.is_none() && cx.transfers.is_crowded(cx.now)
     }
 
-    /// A caller that gave only a timeout gets all of it, unless it is other loads that keep this one from finishing.
+    /// A caller that gave only a timeout gets all of it, unless it is other loads that keep this one from finishing, and not its own
+    /// length or a node's pause.
     fn must_go_on(&self, cx: &Context) -> bool {
-        let Terms { id, deadline, recompute: Some(rate @ Recompute { is_implied: true, .. }), .. } = self.terms else {
-            return false;
-        };
-        let waits_for_a_fault = cx.transfers.seconds_to_finish(cx.now, id, deadline, 0).is_none();
-        waits_for_a_fault || !cx.transfers.has_outrun(rate.bytes_per_second.get())
+        let Some(rate) = self.terms.recompute.filter(|rate| rate.is_implied) else { return false };
+        let has_met_a_pause = cx.transfers.nodes.last_quiet().is_some_and(|at| at + rate.spent > self.terms.began);
+        has_met_a_pause || !cx.transfers.has_outrun(rate.bytes_per_second.get())
     }
 
     fn is_hopeless(&self, cx: &Context) -> bool {
@@ -356,13 +355,26 @@ impl Load {
         !is_raced && seconds.is_some_and(|seconds| !can_catch_up(seconds, end - cx.now))
     }
 
+    /// Whether it has no head on time to return, and is too far behind to finish, while others want the links that it takes.
+    /// That may be so in the middle of a large block.
+    fn is_in_the_way(&self, cx: &Context) -> bool {
+        let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
+        let is_exposed = self.prefix && self.leads && self.cut_at.is_none() && cx.transfers.is_crowded(cx.now);
+        let Some(next) = self.slots.from(self.head).first().filter(|_| is_exposed && knob!("EARLY", 1) > 0.0) else { return false };
+        let arrived = self.bytes_ahead[self.head] + next.pieces.first().map_or(0, |piece| next.bytes_of(piece).start);
+        if cx.now <= recompute.due(began, arrived) + ON_TIME || next.local == LocalTry::Raced {
+            return false;
+        }
+        let end = recompute.end(began, self.wanted_bytes);
+        let seconds = cx.transfers.seconds_to_finish(cx.now, id, end, self.unasked_bytes());
+        seconds.is_some_and(|seconds| cannot_finish(seconds, end - cx.now)) && !self.must_go_on(cx)
+    }
+
     fn should_catch_up(&self, cx: &Context) -> bool {
         let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
         let wanted = self.wanted_bytes;
         let seconds = cx.transfers.seconds_to_finish(cx.now, id, recompute.end(began, wanted), self.unasked_bytes());
-        let (head, all) = (self.bytes_into_prefix(self.head) as f64, (recompute.bytes_before + wanted + recompute.bytes_after) as f64);
-        let (f0, f1) = (knob!("F0", 1), knob!("F1", 1));
-        seconds.is_some_and(|seconds| recompute.may_lag(began, cx.now, wanted, seconds * (f0 + (f1 - f0) * head / all)))
+        seconds.is_some_and(|seconds| recompute.may_lag(began, cx.now, (self.bytes_ahead[self.head], wanted), seconds))
     }
 
     /// When all that it wants is due. A lookup that has no buffers goes by the size that its caller expects, or else by the
@@ -628,22 +640,12 @@ impl Task for Load {
         if self.open == 0 {
             return Step::Done(self.outcome(cx));
         }
-        if knob!("EARLY", 0) > 0.0 && self.leads && self.goal == Goal::Bytes && self.watch_at.is_some_and(|at| at <= cx.now) && cx.transfers.is_crowded(cx.now)
-            && let Terms { id, began, recompute: Some(recompute), .. } = self.terms {
-            let end = recompute.end(began, self.wanted_bytes);
-            let got = self.slots.from(self.head).first().map_or(0, |slot| slot.pieces.first().map_or(0, |piece| slot.bytes_of(piece).start));
-            let is_behind = cx.now > recompute.due(began, self.bytes_ahead[self.head] + got) + ON_TIME.mul_f64(knob!("BEHIND", 1));
-            if is_behind && self.cut_at.is_none() && cx.transfers.seconds_to_finish(cx.now, id, end, self.unasked_bytes()).is_some_and(|seconds| !can_catch_up(seconds / knob!("EARLY", 0), end - cx.now)) && !self.must_go_on(cx) {
-                cx.transfers.ran_out(self.terms.id);
-                return Step::Done(self.give_up(cx, None));
-            }
-        }
-        if knob!("EARLY", 0) > 0.0 && self.terms.recompute.is_some() { self.watch_at.get_or_insert(cx.now + TRANSFER_TICK); }
         if self.cut_at.is_some_and(|at| at <= cx.now) && (self.should_catch_up(cx) || self.must_go_on(cx)) {
             self.cut_at = None;
             self.chose_to_lag = true;
         }
-        if self.late_at(cx).is_some_and(|at| at <= cx.now) {
+        let is_watch_due = self.watch_at.is_some_and(|at| at <= cx.now);
+        if self.late_at(cx).is_some_and(|at| at <= cx.now) || is_watch_due && self.is_in_the_way(cx) {
             probe::reached("client: a load ended rather than be late");
             cx.transfers.ran_out(self.terms.id);
             if let Some(referral) =
@@ -653,7 +655,7 @@ impl Task for Load {
             }
             return Step::Done(self.give_up(cx, None));
         }
-        if self.watch_at.is_some_and(|at| at <= cx.now) {
+        if is_watch_due {
             self.watch_at = Some(cx.now + TRANSFER_TICK);
             self.move_overdue_reads(cx);
         }

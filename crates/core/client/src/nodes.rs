@@ -91,6 +91,7 @@ pub(crate) struct Nodes {
     next_report: Time,
     /// The masters were last told of some.
     has_reported: bool,
+    last_quiet: Option<Time>,
 }
 
 #[derive(Default)]
@@ -269,6 +270,11 @@ impl Nodes {
         self.quiet_for(address) >= QUIET_AFTER
     }
 
+    /// When a node or peer with transfers was last [quiet](Self::is_quiet).
+    pub fn last_quiet(&self) -> Option<Time> {
+        self.last_quiet
+    }
+
     pub fn quiet_for(&self, address: &Address) -> Duration {
         self.nodes.get(address).map_or(Duration::ZERO, |node| node.quiet_for)
     }
@@ -417,6 +423,7 @@ impl Nodes {
         for (address, node) in &mut self.nodes {
             if node.transfers > 0 {
                 actions.extend(node.tick(now, self.unreachable.contains_key(address)).map(|it| (address.clone(), it)));
+                self.last_quiet = if node.quiet_for >= QUIET_AFTER { Some(now) } else { self.last_quiet };
             } else if !node.suspect_disks.is_empty() {
                 node.quiet_for += TRANSFER_TICK;
                 if node.quiet_for >= node.patience() {

@@ -19,6 +19,11 @@ const MOST_LAG: Duration = ON_TIME.saturating_mul(4);
 /// A head must be with its caller when it is due, and timers and threads wake late.
 const TIME_TO_RETURN: Duration = Duration::from_millis(25);
 
+/// The part of its estimated time that the rest of a load must have left, if no head is at stake.
+const LEAST_CAUTION: f64 = 0.3;
+/// A load that has nothing to return is given up only once it needs this many times the time that it has left.
+const BEYOND_HOPE: f64 = 1.3;
+
 /// How fast a load's caller could recompute, and the call's place in a load that is read in parts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Recompute {
@@ -77,9 +82,13 @@ impl Recompute {
         (now <= at && self.bytes_before + head > 0).then_some(at)
     }
 
-    /// Whether to let a head become late, for the sake of a rest that should take so many seconds.
-    pub(crate) fn may_lag(&self, began: Time, now: Time, wanted: u64, seconds: f64) -> bool {
-        can_catch_up(seconds, self.end(began, wanted) - (now + ON_TIME))
+    /// Whether to let a head become late, for the sake of a rest that should take so many seconds at the present pace.
+    /// A short head is little to lose, and the rest will be [pressing](crate::pressing), so it is risked on a lesser chance.
+    pub(crate) fn may_lag(&self, began: Time, now: Time, (head, wanted): (u64, u64), seconds: f64) -> bool {
+        let all = self.bytes_before as f64 + wanted as f64 + self.bytes_after as f64;
+        let at_stake = (self.bytes_before as f64 + head as f64) / all;
+        let least = knob!("F0", LEAST_CAUTION);
+        can_catch_up(seconds * (least + (1.0 - least) * at_stake), self.end(began, wanted) - (now + ON_TIME))
     }
 }
 
@@ -104,6 +113,10 @@ impl Left {
     pub fn seconds(&self) -> f64 {
         self.longest_run.as_secs_f64() * self.bytes as f64 / self.running_bytes.max(1) as f64
     }
+}
+
+pub(crate) fn cannot_finish(seconds: f64, time_left: Duration) -> bool {
+    !can_catch_up(seconds / BEYOND_HOPE, time_left)
 }
 
 pub(crate) fn can_catch_up(seconds: f64, time_left: Duration) -> bool {

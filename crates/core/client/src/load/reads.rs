@@ -87,7 +87,7 @@ impl Load {
             slot.pieces.iter_mut().for_each(|piece| piece.stop(cx));
             (slot.pieces, piece) = ([Piece::default()].into(), 0);
         }
-        if slot.has_several_copies() {
+        if slot.has_several_copies() || self.terms.recompute.is_some() && cx.transfers.is_crowded(cx.now) {
             self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
         }
         let has_time_for_peers = self.terms.deadline - cx.now >= referral::LEAST_TIME;

@@ -1,6 +1,7 @@
 //! Each test plays the masters and nodes by hand, and checks what the client does next.
 
 mod conversations;
+mod crowds;
 mod groups;
 mod keeps;
 mod lanes;

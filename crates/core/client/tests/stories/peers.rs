@@ -292,3 +292,14 @@ fn a_peer_that_a_load_ran_out_at_is_passed_over_and_its_node_hears() {
     referred(&mut stage, &[1]);
     assert_eq!(asked(&stage), node(1));
 }
+
+#[test]
+fn blocks_that_the_named_peers_have_evicted_are_worth_keeping_for_the_next_reader() {
+    let busy = Failure::Refused(Refusal::Overloaded);
+    for (failures, is_reused) in [([ABSENT, ABSENT], true), ([ABSENT, busy], false), ([Failure::Broken; 2], false)] {
+        let mut stage = Stage::new();
+        referred(&mut stage, &[1, 2]);
+        assert!(failures.into_iter().all(|failure| !stage.end(0, Err(failure)).is_reused));
+        assert_eq!((asked(&stage), stage.running[0].is_reused), (node(1), is_reused));
+    }
+}
