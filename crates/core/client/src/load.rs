@@ -19,7 +19,7 @@ use std::{
 
 use kvkeep_protocol::{
     Address, KeyDigest, MAX_RUN_BLOCKS, RequestId, Time,
-    data::{Backlog, TransferId},
+    data::{Backlog, Refusal, TransferId},
     limits::{MAX_BATCH, TRANSFER_TICK, max_lookup_keys},
     objects::{Found, Lookup, Reply, Request, Stored},
     probe::{self, Guard},
@@ -110,6 +110,8 @@ pub(crate) struct Load {
     cut_at: Option<Time>,
     /// It has let a head become late, since it expected to catch up.
     chose_to_lag: bool,
+    /// Its first node has too much to send.
+    is_turned_away: bool,
     stream: Option<Member>,
     /// No other call of its stream is reading earlier blocks.
     leads: bool,
@@ -155,6 +157,7 @@ impl Load {
             wanted_bytes: bytes,
             cut_at: None,
             chose_to_lag: false,
+            is_turned_away: false,
             stream: None,
             leads: true,
             first_open: 0,
@@ -643,6 +646,9 @@ impl Task for Load {
         if self.cut_at.is_some_and(|at| at <= cx.now) && (self.should_catch_up(cx) || self.must_go_on(cx)) {
             self.cut_at = None;
             self.chose_to_lag = true;
+        }
+        if self.is_turned_away {
+            return Step::Done(self.give_up(cx, Some(Cause::Node(Refusal::Overloaded))));
         }
         let is_watch_due = self.watch_at.is_some_and(|at| at <= cx.now);
         if self.late_at(cx).is_some_and(|at| at <= cx.now) || is_watch_due && self.is_in_the_way(cx) {
