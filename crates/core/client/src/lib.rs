@@ -3,14 +3,6 @@
 //! A driver feeds a [`Machine`] calls, messages from the masters, the ends of transfers and the time, and carries out
 //! its [`Effect`]s in order. It moves each chunk of a body through [`chunks`].
 
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default as f64, |value| value.parse().unwrap()))
-    }};
-}
-
 mod call;
 mod chain_ends;
 pub mod choice;

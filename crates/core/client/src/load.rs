@@ -19,7 +19,7 @@ use std::{
 
 use kvkeep_protocol::{
     Address, KeyDigest, MAX_RUN_BLOCKS, RequestId, Time,
-    data::{Backlog, Refusal, TransferId},
+    data::{Backlog, TransferId},
     limits::{MAX_BATCH, TRANSFER_TICK, max_lookup_keys},
     objects::{Found, Lookup, Reply, Request, Stored},
     probe::{self, Guard},
@@ -110,8 +110,6 @@ pub(crate) struct Load {
     cut_at: Option<Time>,
     /// It has let a head become late, since it expected to catch up.
     chose_to_lag: bool,
-    /// Its first node has too much to send.
-    is_turned_away: bool,
     stream: Option<Member>,
     /// No other call of its stream is reading earlier blocks.
     leads: bool,
@@ -157,7 +155,6 @@ impl Load {
             wanted_bytes: bytes,
             cut_at: None,
             chose_to_lag: false,
-            is_turned_away: false,
             stream: None,
             leads: true,
             first_open: 0,
@@ -363,7 +360,7 @@ impl Load {
     fn is_in_the_way(&self, cx: &Context) -> bool {
         let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
         let is_exposed = self.prefix && self.leads && self.cut_at.is_none() && cx.transfers.is_crowded(cx.now);
-        let Some(next) = self.slots.from(self.head).first().filter(|_| is_exposed && knob!("EARLY", 1) > 0.0) else { return false };
+        let Some(next) = self.slots.from(self.head).first().filter(|_| is_exposed) else { return false };
         let arrived = self.bytes_ahead[self.head] + next.pieces.first().map_or(0, |piece| next.bytes_of(piece).start);
         if cx.now <= recompute.due(began, arrived) + ON_TIME || next.local == LocalTry::Raced {
             return false;
@@ -377,7 +374,7 @@ impl Load {
         let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
         let wanted = self.wanted_bytes;
         let seconds = cx.transfers.seconds_to_finish(cx.now, id, recompute.end(began, wanted), self.unasked_bytes());
-        seconds.is_some_and(|seconds| recompute.may_lag(began, cx.now, (self.bytes_ahead[self.head], wanted), seconds))
+        seconds.is_some_and(|seconds| recompute.may_lag(began, cx.now, wanted, seconds))
     }
 
     /// When all that it wants is due. A lookup that has no buffers goes by the size that its caller expects, or else by the
@@ -646,9 +643,6 @@ impl Task for Load {
         if self.cut_at.is_some_and(|at| at <= cx.now) && (self.should_catch_up(cx) || self.must_go_on(cx)) {
             self.cut_at = None;
             self.chose_to_lag = true;
-        }
-        if self.is_turned_away {
-            return Step::Done(self.give_up(cx, Some(Cause::Node(Refusal::Overloaded))));
         }
         let is_watch_due = self.watch_at.is_some_and(|at| at <= cx.now);
         if self.late_at(cx).is_some_and(|at| at <= cx.now) || is_watch_due && self.is_in_the_way(cx) {

@@ -222,7 +222,7 @@ impl Machine {
         let cluster = clusters().max_by_key(|&cluster| Some(cluster) != self.groups[group].cluster);
         let work = match call {
             Call::Remove { keys } => Work::Removal(Removal::new(id, keys, self.live_groups())),
-            Call::Choose(prompt) => Work::Search(Search::new(terms, prompt, &mut self.process, &self.groups)),
+            Call::Choose(prompt) => Work::Search(Box::new(Search::new(terms, prompt, &mut self.process, &self.groups))),
             call => Work::InGroup { group, cluster, task: self.task(group, terms, call) },
         };
         let is_homeless = !is_listed && matches!(work, Work::InGroup { .. });

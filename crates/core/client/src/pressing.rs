@@ -38,9 +38,7 @@ impl Pressing {
     /// The fewest lanes that this source's session should have now.
     pub fn width(&self, now: Time, source: &Address) -> usize {
         let first = self.0.get(source).and_then(BTreeSet::first);
-        let within = PRESSING_WITHIN.mul_f64(knob!("URG", 1));
-        if knob!("GRADE", 0) > 0.0 && first.is_some_and(|(due, _)| *due < now + ON_TIME.mul_f64(knob!("GRADE", 0))) { return 8; }
-        if first.is_some_and(|(due, _)| *due < now + within) { knob!("LANES", PRESSING_WIDTH) as usize } else { 1 }
+        if first.is_some_and(|(due, _)| *due < now + PRESSING_WITHIN) { PRESSING_WIDTH } else { 1 }
     }
 
     /// The most urgent read of each source.

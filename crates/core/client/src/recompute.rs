@@ -7,6 +7,9 @@
 //! load risks its head only if the client, at its present pace, would be done in time with all that is due before the load's end,
 //! and so would each of the load's sources with its part.
 //! One whose head was never on time goes on only while the same holds. Nodes serve the earliest due first, so it would make others late.
+//!
+//! A prefix whose caller gave no rate has an **implied** one while other clients crowd its nodes: the least that meets its timeout.
+//! Otherwise every load would ask for all of its blocks, and most would be half done at their deadlines. See journal/surges.md.
 
 use std::{num::NonZeroU64, time::Duration};
 
@@ -19,8 +22,6 @@ const MOST_LAG: Duration = ON_TIME.saturating_mul(4);
 /// A head must be with its caller when it is due, and timers and threads wake late.
 const TIME_TO_RETURN: Duration = Duration::from_millis(25);
 
-/// The part of its estimated time that the rest of a load must have left, if no head is at stake.
-const LEAST_CAUTION: f64 = 0.3;
 /// A load that has nothing to return is given up only once it needs this many times the time that it has left.
 const BEYOND_HOPE: f64 = 1.3;
 
@@ -82,13 +83,9 @@ impl Recompute {
         (now <= at && self.bytes_before + head > 0).then_some(at)
     }
 
-    /// Whether to let a head become late, for the sake of a rest that should take so many seconds at the present pace.
-    /// A short head is little to lose, and the rest will be [pressing](crate::pressing), so it is risked on a lesser chance.
-    pub(crate) fn may_lag(&self, began: Time, now: Time, (head, wanted): (u64, u64), seconds: f64) -> bool {
-        let all = self.bytes_before as f64 + wanted as f64 + self.bytes_after as f64;
-        let at_stake = (self.bytes_before as f64 + head as f64) / all;
-        let least = knob!("F0", LEAST_CAUTION);
-        can_catch_up(seconds * (least + (1.0 - least) * at_stake), self.end(began, wanted) - (now + ON_TIME))
+    /// Whether to let a head become late, for the sake of a rest that should take so many seconds.
+    pub(crate) fn may_lag(&self, began: Time, now: Time, wanted: u64, seconds: f64) -> bool {
+        can_catch_up(seconds, self.end(began, wanted) - (now + ON_TIME))
     }
 }
 

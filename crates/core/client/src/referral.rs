@@ -78,7 +78,7 @@ impl Referral {
 
     /// Whether the peers that had the blocks have evicted them, as far as they were asked.
     pub fn came_too_late(&self) -> bool {
-        self.met_empty_peer && !self.met_busy_peer && knob!("KEEP", 1) > 0.0
+        self.met_empty_peer && !self.met_busy_peer
     }
 
     pub fn give_up_at(&self) -> Option<Time> {
@@ -174,7 +174,7 @@ impl Referral {
     pub fn leave_if_busier(&mut self, cx: &mut Context, backlog: Backlog) -> bool {
         self.met_busy_peer = true;
         let elsewhere = self.best_peer(cx).map_or(cx.transfers.nodes.backlog(cx.now, &self.node), |(_, wait)| wait);
-        let is_busier = backlog.is_worse_than(elsewhere + if self.best_peer(cx).is_none() { ON_TIME.mul_f64(knob!("STAY", 0)) } else { Duration::ZERO });
+        let is_busier = backlog.is_worse_than(elsewhere);
         if is_busier {
             self.stop(cx);
         }

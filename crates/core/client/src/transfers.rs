@@ -101,7 +101,18 @@ impl Transfers {
     pub fn new(Settings { streams, streams_per_node }: Settings) -> Self {
         let (nodes, all, intake, pressing, ended) = Default::default();
         let (directions, lanes) = ([streams; 2].map(Turns::new), [streams_per_node; 2].map(Lanes::new));
-        Self { nodes, all, directions, lanes, intake, pressing, ended, last_id: 0, tick_at: None, crowded_until: Time::default() }
+        Self {
+            nodes,
+            all,
+            directions,
+            lanes,
+            intake,
+            pressing,
+            ended,
+            last_id: 0,
+            tick_at: None,
+            crowded_until: Time::default(),
+        }
     }
 
     /// `buffer` is the index of the call's buffer, and the bytes in those before it.
@@ -168,7 +179,7 @@ impl Transfers {
             let all = begin.request.blocks().bytes();
             let rest = all - begin.range.map_or(0, |range| range.bytes(all).start);
             let expiry = recompute.read_expiry(terms.began, begin.bytes_ahead + rest);
-            if !recompute.is_implied || knob!("EXPIRE", 0) > 0.0 {
+            if !recompute.is_implied {
                 begin.time_left_ms = begin.time_left_ms.min(millis(expiry - now));
             }
             // A node allows a nanosecond for each byte ahead.
@@ -293,7 +304,7 @@ impl Transfers {
 
     /// Whether other clients' reads have lately been in the way of this one's.
     pub fn is_crowded(&self, now: Time) -> bool {
-        now < self.crowded_until && knob!("IMPLY", 1) > 0.0
+        now < self.crowded_until
     }
 
     /// Whether the client has lately had bytes faster than this.

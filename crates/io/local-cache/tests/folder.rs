@@ -248,6 +248,19 @@ fn what_is_reused_outlasts_a_scan() {
 }
 
 #[test]
+fn an_object_that_other_machines_have_used_outlasts_a_scan_from_its_first_load_here() {
+    let folder = tempdir().unwrap();
+    let cache = open(folder.path(), 32 * MIB);
+    let (reused, other) = (object(0, MIB), object(2, MIB));
+    let fill = cache.fill(&reused).remove(0);
+    fill.mark_reused();
+    write(&fill);
+    assert!(!load(&cache, &other));
+    (100..200).for_each(|number| assert!(!load(&cache, &object(2 * number, MIB))));
+    assert_eq!([load(&cache, &reused), load(&cache, &other)], [true, false]);
+}
+
+#[test]
 fn compressed_objects_take_less_room() {
     let folder = tempdir().unwrap();
     let cache = open(folder.path(), 32 * MIB);

@@ -95,7 +95,6 @@ impl Kvkeep {
 /// A streaming load, as the engines' adapters make it for a GPU: each of a few lanes reads the next batch when it is free.
 fn stream(client: &Client, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Loaded, Error> {
     let is_unavailable = |gap: &Answer| gap.status == Status::Unavailable;
-    let began = Instant::now();
     let mut open = Operation::open_load(keys);
     open.expected_bytes = buffers.iter().map(|buffer| buffer.len() as u64).sum();
     let Completion { answers, prefix, mut waits, .. } = client.run(open)?;
@@ -125,10 +124,6 @@ fn stream(client: &Client, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Lo
         }
     }
     let loaded = Loaded::ending_now(found, origins.len(), gap.as_ref().is_some_and(is_unavailable));
-    if std::env::var("TRACE").is_ok() && found > 0 {
-        let blocks = Vec::from_iter(prefix.locations().iter().enumerate().map(|(i, at)| format!("{:02x}{:02x}{:02x}/{}/{}", at.key.0[0], at.key.0[1], at.key.0[2], origins.get(i).map_or("-".into(), |o| format!("{o:?}")), Vec::from_iter(at.copies.iter().map(|c| c.address.to_string())).join(","))));
-        eprintln!("T {} {} {} {found} {} {} {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_millis(), began.elapsed().as_millis(), prefix.locations()[0].size, origins.len(), Vec::from_iter(kvkeep::Wait::ALL.map(|w| waits[w].as_millis().to_string())).join(","), blocks.join(" "));
-    }
     let copies = prefix.locations().get(loaded.hits).map_or(0, |at| at.copies.len());
     Ok(Loaded { origins, waits, gap: Gap { cause: gap.and_then(|gap| gap.cause), copies }, ..loaded })
 }

@@ -16,7 +16,6 @@ use crate::{
     context::Context,
     piece::Piece,
     referral::{self, Referral},
-    slot::LocalTry,
     timing::earliest,
 };
 
@@ -191,30 +190,11 @@ impl Load {
         }
         let slot = &self.slots[index];
         let Some(other) = slot.less_busy_copy(cx, self.terms.salt, &slot.pieces[place], backlog).cloned() else {
-            return self.stay_out_of_a_full_node(cx, at);
+            return;
         };
         probe::reached("client: left a queue for a shorter one");
         self.slots[index].pieces[place].moves += 1;
         self.read(cx, at, other);
-    }
-
-    /// A read must wait at its node, and has nowhere better to go. If its load has yet to begin, and the node has too much to send
-    /// to keep its pace, it ends before any byte has moved. Its head would otherwise pass the loads under way, and all would fail.
-    fn stay_out_of_a_full_node(&mut self, cx: &Context, (index, place): At) {
-        let (Some(recompute), slot) = (self.terms.recompute, &self.slots[index]) else { return };
-        let Some(copy) = slot.pieces[place].copy() else { return };
-        let is_at_the_start = self.prefix && self.bytes_into_prefix(index) == 0 && place == 0 && !slot.has_used_node;
-        let bytes = slot.bytes_of(&slot.pieces[place]);
-        let window_is_due = recompute.due(self.terms.began, ((bytes.end - bytes.start) as f64 * knob!("ADM", 4)) as u64);
-        if is_at_the_start
-            && bytes.start == 0
-            && slot.local != LocalTry::Raced
-            && cx.now + cx.transfers.nodes.backlog_of_others(cx.now, &copy.address) > window_is_due
-            && !self.must_go_on(cx)
-        {
-            probe::reached("client: a load stayed out of a full node");
-            self.is_turned_away = true;
-        }
     }
 
     /// These are the first buffers of a read that is under way, and are whole.

@@ -19,7 +19,7 @@ pub(super) enum Work {
         task: Box<dyn Task>,
     },
     Removal(Removal),
-    Search(Search),
+    Search(Box<Search>),
 }
 
 /// Why a reply ends its call.

@@ -82,7 +82,7 @@ impl ExtraRoom {
 impl Evictions {
     pub(super) fn review_extras(&mut self, cx: &Context) {
         let (catalog, room) = (cx.catalog, &mut self.extras);
-        room.share = if self.shares.quotas_divide() { 0.0 } else { cx.ranking.misses.extra_share().max(std::env::var("MINSHARE").map_or(0.0, |it| it.parse().unwrap())) };
+        room.share = if self.shares.quotas_divide() { 0.0 } else { cx.ranking.misses.extra_share() };
         room.resting.retain(|_, &mut until| cx.now < until);
         let is_overfull = |&disk: &_| catalog.namespace(disk).mounted.owner.is_none() && room.excess(catalog, disk) > 0;
         room.overfull = catalog.extras_by_disk().keys().copied().filter(is_overfull).collect();
