@@ -21,7 +21,6 @@ mod matches;
 mod nodes;
 mod peers;
 mod piece;
-mod pressing;
 mod recompute;
 mod referral;
 mod remove;

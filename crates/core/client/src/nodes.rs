@@ -106,8 +106,6 @@ struct Node {
     busy_until: Time,
     /// What it last said that a byte takes. Zero if it has never had a queue.
     micros_per_byte: f64,
-    /// Of a peer: its session was last given several lanes.
-    is_wide: bool,
     quiet_for: Duration,
     last_stall: Option<Time>,
     /// It fell silent or ignored a ping, and has answered none since.
@@ -259,11 +257,6 @@ impl Nodes {
     /// How many lanes should carry large objects.
     pub fn width(&self, address: &Address) -> usize {
         self.nodes.get(address).map_or(1, |node| (node.rate.per_second() / LANE_RATE).ceil() as usize)
-    }
-
-    /// Notes whether a peer's session now has several lanes, and gives whether it had.
-    pub fn note_wide(&mut self, address: &Address, is_wide: bool) -> bool {
-        self.nodes.get_mut(address).is_some_and(|node| mem::replace(&mut node.is_wide, is_wide))
     }
 
     pub fn is_quiet(&self, address: &Address) -> bool {

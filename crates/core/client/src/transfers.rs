@@ -18,7 +18,6 @@ use crate::{
     intake::{Intake, Place, Waiting},
     lanes::Lanes,
     nodes::{Action, Nodes},
-    pressing::Pressing,
     recompute::{Left, ON_TIME},
     timing::{Terms, millis},
     turns::Turns,
@@ -35,7 +34,6 @@ pub(crate) struct Transfers {
     directions: [Turns; 2],
     lanes: [Lanes; 2],
     intake: Intake,
-    pressing: Pressing,
     /// Those that have ended, and whose calls have not been told.
     ended: Vec<Ended>,
     last_id: u64,
@@ -86,8 +84,14 @@ impl Transfer {
         self.job.node.is_some() && self.bytes() >= BULK_BYTES
     }
 
-    fn is_from_peer(&self) -> bool {
-        matches!(self.job.begin.request, DataRequest::Cached(_))
+    fn width(&self, nodes: &Nodes, lanes: &[Lanes; 2]) -> Option<Effect> {
+        let node = self.job.node.as_ref().filter(|_| self.needs_turn())?;
+        let width = nodes.width(node);
+        // A first further lane is for writes, which a peer never gets. A client's peers are many flows already.
+        if let DataRequest::Cached(_) = self.job.begin.request {
+            return (width > 1).then(|| Effect::Width(node.clone(), width));
+        }
+        Some(Effect::Width(node.clone(), lanes.iter().map(Lanes::width).fold(width, usize::max)))
     }
 
     fn leave_turn(&mut self, directions: &mut [Turns; 2]) {
@@ -99,20 +103,9 @@ impl Transfer {
 
 impl Transfers {
     pub fn new(Settings { streams, streams_per_node }: Settings) -> Self {
-        let (nodes, all, intake, pressing, ended) = Default::default();
+        let (nodes, all, intake, ended) = Default::default();
         let (directions, lanes) = ([streams; 2].map(Turns::new), [streams_per_node; 2].map(Lanes::new));
-        Self {
-            nodes,
-            all,
-            directions,
-            lanes,
-            intake,
-            pressing,
-            ended,
-            last_id: 0,
-            tick_at: None,
-            crowded_until: Time::default(),
-        }
+        Self { nodes, all, directions, lanes, intake, ended, last_id: 0, tick_at: None, crowded_until: Time::default() }
     }
 
     /// `buffer` is the index of the call's buffer, and the bytes in those before it.
@@ -186,22 +179,8 @@ impl Transfers {
             begin.bytes_ahead = (terms.due(begin.bytes_ahead).min(terms.deadline) - now).as_nanos() as u64;
         }
         out.push(Effect::Start(transfer.job.clone()));
-        if let (true, Some(node)) = (transfer.needs_turn(), transfer.job.node.clone()) {
-            let is_peer = transfer.is_from_peer();
-            out.extend(self.width(now, node, is_peer));
-        }
+        out.extend(transfer.width(&self.nodes, &self.lanes));
         self.tick_at.get_or_insert(now + TRANSFER_TICK);
-    }
-
-    /// For a session that has large transfers, or has just had.
-    fn width(&mut self, now: Time, node: Address, is_peer: bool) -> Option<Effect> {
-        let width = self.nodes.width(&node).max(self.pressing.width(now, &node));
-        // A first further lane is for writes, which a peer never gets. A client's peers are many flows already.
-        if is_peer {
-            let was_wide = self.nodes.note_wide(&node, width > 1);
-            return (width > 1 || was_wide).then_some(Effect::Width(node, width));
-        }
-        Some(Effect::Width(node, self.lanes.iter().map(Lanes::width).fold(width, usize::max)))
     }
 
     /// A read that may leave the [`Intake`] now. It does with [`Self::start_read`].
@@ -222,7 +201,6 @@ impl Transfers {
             return;
         };
         let terms = self.intake.start(now, *place, source);
-        self.pressing.begin(source, *place);
         self.start(now, &terms, id, out);
     }
 
@@ -333,9 +311,7 @@ impl Transfers {
     /// Does nothing if the transfer has ended already.
     pub fn finish(&mut self, now: Time, id: TransferId, result: Result<(), Failure>, out: &mut Vec<Effect>) {
         let Some(transfer) = self.remove(now, id, result.is_ok()) else { return };
-        if let Some(node) = transfer.job.node.clone().filter(|_| transfer.needs_turn()) {
-            out.extend(self.width(now, node, transfer.is_from_peer()));
-        }
+        out.extend(transfer.width(&self.nodes, &self.lanes));
         self.ended.push(Ended { id, call: transfer.job.call, buffer: transfer.job.buffer, result });
     }
 
@@ -352,7 +328,6 @@ impl Transfers {
         }
         if let Some(place) = transfer.in_intake {
             self.intake.remove(now, place);
-            transfer.job.node.iter().for_each(|source| self.pressing.end(source, place));
         }
         if let (Some(node), Some(_)) = (&transfer.job.node, &transfer.running) {
             self.nodes.end(now, node, transfer.bytes(), finished);
@@ -412,10 +387,6 @@ impl Transfers {
             return;
         }
         self.intake.tick(now);
-        for (_, id) in self.pressing.firsts() {
-            let (source, is_peer) = (self.all[&id].job.node.clone(), self.all[&id].is_from_peer());
-            out.extend(source.and_then(|source| self.width(now, source, is_peer)));
-        }
         for transfer in self.all.values() {
             if let (Some(node), Some(running)) = (&transfer.job.node, &transfer.running) {
                 self.nodes.has_waited(node, now - running.since);

@@ -1,4 +1,4 @@
-//! Loads among other clients' loads: which reads get more of the links, and when a timeout sets a pace.
+//! Loads among other clients' loads: when a timeout sets a pace, and when a load ends early.
 
 use std::time::Duration;
 
@@ -40,22 +40,6 @@ fn serve(stage: &mut Stage, call: CallId, period_ms: u64) -> (u64, usize) {
         }
     }
     (waited, stage.answers(call).iter().filter(|answer| answer.is_hit()).count())
-}
-
-#[test]
-fn a_read_takes_several_lanes_only_while_it_has_little_time_to_spare() {
-    let mut stage = Stage::new();
-    load(&mut stage, &[MIB; 12], 5000, Some(10));
-    assert_eq!(stage.width, 4);
-    stage.trickle_ms(100);
-    (0..4).for_each(|_| _ = stage.end(0, Ok(())));
-    // The fifth block is due after 500 ms.
-    stage.trickle_ms(190);
-    assert_eq!(stage.width, 1);
-    stage.trickle_ms(70);
-    assert_eq!(stage.width, 4);
-    stage.finish_all();
-    assert_eq!(stage.width, 1);
 }
 
 #[test]
