@@ -2,8 +2,10 @@
 
 This entry is model-written.
 
-**Chosen:** a read that is due within 200 ms comes through four lanes, and any other through one. A block that the named peers had evicted is protected in its next reader's cache.
-**The aim of 85 requests a second with blocks of 2 to 40 MB is missed.** The gains are clear in the rig, and within the noise on real processes. [What stands in the way](#what-stands-in-the-way) is that hot large blocks have one copy.
+**Chosen:** a block that the named peers had evicted is protected in its next reader's cache. That moves about three bytes in a hundred off the nodes' links.
+Four lanes for each *pressing* read, which is one that is due within 200 ms, gained more in the rig. They were [taken back](surges.md#more-lanes-collapse), since they collapse in a surge.
+
+**The aim of 85 requests a second with blocks of 2 to 40 MB is missed,** and no gain in capacity is shown on real processes. [What stands in the way](#what-stands-in-the-way) is that hot large blocks have one copy.
 
 ## The problem
 
@@ -25,7 +27,7 @@ This is the rig of [ranged reads](ranged-reads.md#the-rig), with the real client
 
 \* With the rig's own weights, which follow each read at once and need no lane to be earned. † With short heads risked, as below, and with [early ends](surges.md).
 
-Protecting reused blocks moves five bytes in a hundred from the nodes to peers, and one from the local cache.
+There, protecting reused blocks raises the peers' part of the bytes by five points, and lowers the local cache's by one.
 
 | Tried beside some of those | Result |
 |---|---|
@@ -57,20 +59,22 @@ The replays used 17 to 21 cores, and the machine waited 432 s for its host over 
 | 22 | 30, 5 | 35, 5 | 38, 3 | 38, 3 |
 
 On a busy machine, with 15 s of seed 11, the old rules gave 92.8, 93.4 and 86.0%, and the new ones† 90.4 and 90.6%. So one seed varies by seven points, with where its hot blocks happen to lie.
-The new rules won two comparisons, and were level in the third. More runs are needed to size the gain.
+The two together won two comparisons, and were level in the third. Protecting alone, which is what remains, was level on one seed and ahead on the other, whose first run was probably starved.
 
 ## What stands in the way
 
-**Hot large blocks have one copy.** A trace of every load in two of those runs had no second copy for 98 and 100% of the bytes asked of 40 MB blocks, though some were loaded 26 times in 15 s from a saturated node.
+**Hot large blocks have one copy.** A trace of every load in three runs on the busy machine, one of them after the work on extras' share, had no second copy for 98 to 100% of the bytes asked of 40 MB blocks, though some were loaded 26 times in 15 s from a saturated node.
 Such a block fails for every reader, so no peer comes to hold it either. The rig has room for any extra, which is why it is more hopeful.
 
 By the code, room is the cause. With three tenants a full disk keeps 3% for extras, which is 50 MB in the model. A block takes 28 MB of that, and the next large put drops it before it evicts anything.
 A disk of 8 TB keeps 240 GB. The cure for small disks is to let a hot extra outlast cold objects, which was not built.
 
-**With blocks of 2 MB,** one run at 100 a second on that virtual machine had 79% on time, with the nodes' links 70% used and 22.6 of its 32 threads busy. That suggests CPU, and the old rules were not run beside it.
+**With blocks of 2 MB,** one run at 100 a second on that virtual machine had 79% on time, with the nodes' links 70% used and 22.6 of its 32 threads busy.
+It had the further lanes, and the old rules were not run beside it, so it does not say whether CPU is the limit.
 A profile of a small, save-heavy replay is flat: 38% is the kernel, 14% the replay's own making and checking of bodies, 10% the codec and 9% AES. No function has over 8%.
 
 ## Wrong guesses
 
 - **That the rig's extras were like the real ones.** Its total matched the real runs, but for other reasons. The trace should have come first.
 - **That the best schedule is the earliest due first.** Weights leave the early loads some slack, and do better.
+- **That a lane is only a weight.** It is also half a megabyte of socket that no scheduler can take back, which fluid links do not have.

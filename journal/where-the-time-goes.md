@@ -72,9 +72,26 @@ So the typical load is within 1.4 times its limit, and the tail is several loads
 
 With blocks of 2 MB at 100 a second, one run had 99.2% of the found bytes on time and 96.4% of LRU's hits. Nodes' links were 75% used, workers' 64%, and 22 cores were busy.
 
+## At 85 a second
+
+These are single runs of 15 s on one seed, of debug builds on a busy machine, through a killed primary. The second has [protected blocks and further lanes](pressing-reads.md). The lanes were then taken back, and the final code was not run at this rate.
+
+| | Before | After |
+|---|---|---|
+| On time, in percent of the found bytes | 93.4, and 86.0 in a repeat | 90.4, and 90.6 |
+| The typical load: MB, its limit and its time in ms | 44, 265, 358 | 42, 253, 387 |
+| Of that, at a node and on its link | 39, 168 | 39, 187 |
+| At a peer and on its link | 40, 100 | 43, 112 |
+| The slowest 1%: MB, limit and time | 107, 640, 1,825 | 72, 429, 1,716 |
+| Of that, at a node and on its link | 509, 1,194 | 237, 1,398 |
+| Nodes sending, in percent: the median, the 90th percentile and the last | 63, 74, 87 | 64, 76, 81 |
+| Workers receiving, likewise | 40, 48, 51 | 41, 51, 54 |
+
+The late loads waited longest at a node for 85 to 96% of their bytes. They are mostly blocks of 40 MB that are read often and [have one copy](pressing-reads.md#what-stands-in-the-way).
+
 ## Not measured
 
-No rate above those was tried, so neither capacity is bracketed. Busy time is that of the links, and CPU is only a sum over all machines.
+Neither capacity is bracketed closely. Busy time is that of the links, and CPU is only a sum over all machines.
 
 ## The whole fleet
 
