@@ -33,3 +33,13 @@ These are from the story `saves_stay_in_their_racks_as_far_as_even_disks_allow`:
 | A third each | 100% | 100% | 33.3, 33.3 and 33.3% |
 | A half and two quarters | 83.4% | 83.3% | 33.4, 33.2 and 33.4% |
 | All in one | 33.5% | 33.3% | 33.5, 33.4 and 33.1% |
+
+On real processes, with one worker and nine empty nodes in three zones, at most 1% of the saved bytes and of the loaded ones crossed. Extra copies then took each block that had been read to another zone, once.
+
+The scale model has no racks, and is placed as before. With four racks it was run once for each row, on a busy machine and a development build, in which a switch left the rack out of each save:
+`benchmarks/capacity.py measure kvkeep=RATE, -- --racks=4 --rack-uplink=UPLINK --duration=40s --seed=SEED`. Single runs show no cost, and are too few to show a gain.
+
+| Rate, uplink and seed | On time without the rule | With it | Blocks declined without it | With it |
+|---|---|---|---|---|
+| 55, 3Gbit, 2 | 87.8% | 93.1% | 40 | 0 |
+| 80, 2Gbit, 1, which is an overload | 34.9% | 34.5% | 7,237 | 1,197 |
