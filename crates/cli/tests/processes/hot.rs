@@ -101,15 +101,18 @@ fn an_empty_node_among_full_ones_is_not_flooded_with_puts() -> Result<()> {
 /// Several clients read the object until it has a second copy. Then that copy must serve alone, and must go.
 #[test]
 fn an_object_that_saturates_its_node_gains_a_copy_and_gives_it_back() -> Result<()> {
-    let mut rig = Rig::with(capped(2))?;
-    let (hot, cold) = (rig.put("hot", 1, &[2 * MB])?, rig.put("cold", 1, &[2 * MB])?);
+    // Reading so few bytes earns no extra, so only the node's load can.
+    const SIZE: usize = 60_000;
+    let mut rig = Rig::with(Spec { node_args: vec!["--bandwidth=1MB".into()], ..spec(2) })?;
+    let (hot, cold) = (rig.put("hot", 1, &[SIZE])?, rig.put("cold", 1, &[SIZE])?);
     let copies = |rig: &Rig, objects: &Objects| Ok::<_, anyhow::Error>(rig.locate(&objects.keys()[0])?.copies);
     let first = copies(&rig, &hot)?.remove(0);
+    rig.all_hit(&cold)?;
 
     let clients = clients(&rig, 6)?;
     let read = |reader: usize, _| hot.hits(&clients[reader]).map(|hits| assert_eq!(hits.len(), 1));
     beside(clients.len(), read, || rig.wait_for("a further copy", |status| status.totals.copied > 0))?;
-    assert_eq!(rig.status()?.extra_copies, 1);
+    assert_eq!((rig.status()?.extra_copies, copies(&rig, &cold)?.len()), (1, 1));
 
     let home = rig.nodes.iter().position(|node| node.address == first.address).unwrap();
     rig.nodes[home].kill();
@@ -117,7 +120,7 @@ fn an_object_that_saturates_its_node_gains_a_copy_and_gives_it_back() -> Result<
     rig.revive()?;
 
     // That leaves room for both objects, and for no extra.
-    rig.run(&["quota", "default", "5MB"]).succeeds();
+    rig.run(&["quota", "default", "150KB"]).succeeds();
     rig.wait_for("the copy to go", |status| status.namespaces.iter().map(|disk| disk.objects).sum::<u64>() == 2)?;
     rig.all_hit(&hot)?;
     rig.all_hit(&cold)?;

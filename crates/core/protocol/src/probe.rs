@@ -83,6 +83,14 @@ pub enum Guard {
     OneClientHidesNothing,
     /// Broken: a master that keeps stalling keeps its role and its clients.
     SlowMastersAreLeft,
+    /// Broken: a slow primary whose standbys all lag waits for one to catch up.
+    SlowPrimaryStepsDown,
+    /// Broken: a crowd hears of a new primary before its disks are open.
+    CrowdsAwaitOpenDisks,
+    /// Broken: while a node is away, an idle tenant gives up room like any other.
+    IdleTenantsAreSheltered,
+    /// Broken: an idle tenant is evicted from while other disks hold extras.
+    ExtrasGoBeforeIdleTenants,
     /// Broken: the primary's role moves on though the stalls move with it.
     OverloadKeepsPrimary,
     /// Broken: the purge of a key space kills its records, and erases nothing.

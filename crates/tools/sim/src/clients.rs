@@ -266,6 +266,9 @@ impl World {
             Call::Locate { key } | Call::Read { location: Location { key, .. }, .. } => vec![*key],
         };
         let names: Vec<_> = keys.into_iter().map(|key| Name { tenant: self.tenant_of(host), key }).collect();
+        let chain =
+            if let Call::Put { keys, .. } = &call { keys.clone() } else { names.iter().map(|it| it.key).collect() };
+        self.oracle.chaining(&Vec::from_iter(chain.into_iter().map(|key| Name { tenant: self.tenant_of(host), key })));
         let mut values = Vec::new();
         match &call {
             Call::Put { keys, sizes, options, keep, .. } => {

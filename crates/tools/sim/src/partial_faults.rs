@@ -1,11 +1,12 @@
 //! A node or a master is ill, and still answers the masters. The cluster must heal that by itself, and soon.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use kvkeep_catalog::Name;
 use kvkeep_client_core::{Call, PutOptions, Status};
 use kvkeep_protocol::{
     KeyDigest,
+    admin::Busy,
     mount::Gauge,
     probe::{self, Guard},
 };
@@ -42,6 +43,8 @@ pub enum PartialFault {
     /// An empty node whose link has a tenth of the others' rate joins full ones.
     SlowNodeJoins,
     StarvedPrimary,
+    /// The primary's host steals its time in slices too short to show, and it sends its log too slowly for any standby to keep up.
+    ThrottledPrimary,
     StarvedStandby,
     /// Whichever master leads is starved, as by its load under a limit on its CPU. The role may move once.
     StarvedByLeading,
@@ -63,6 +66,7 @@ pub fn run_partial_fault(seed: u64, fault: PartialFault, broken: &[Guard]) -> Op
         | PartialFault::StarvedStandby
         | PartialFault::StarvedByLeading
         | PartialFault::AllMastersStarved => world.serve_with_ill_master(fault),
+        PartialFault::ThrottledPrimary => world.save_with_throttled_primary(),
         PartialFault::SlowNodeJoins => world.add_slow_node(),
         _ => world.serve_with_ill_node(fault),
     }
@@ -222,6 +226,36 @@ impl World {
         late
     }
 
+    fn mean_time_of_puts(&mut self) -> Duration {
+        let began = self.now;
+        for (key, client) in (0..30).zip(self.client_hosts().cycle()) {
+            self.call_and_wait(client, self.put_of(key..key + 1));
+        }
+        (self.now - began) / 30
+    }
+
+    fn put_of(&self, keys: Range<u128>) -> Call {
+        let (keys, options) = (Vec::from_iter(keys.map(KeyDigest::from)), PutOptions::default());
+        let sizes = keys.iter().map(|&key| self.size_of(key)).collect();
+        Call::Put { keys, skipped: 0, beside: None, sizes, prefix: false, options, keep: None }
+    }
+
+    fn save_with_throttled_primary(&mut self) {
+        let (primary, client) = (self.primary().expect("it has settled").0, self.client_hosts().start);
+        self.oracle.upset(Duration::from_secs(3600));
+        self.masters.entry(primary).or_default().uplink.0 = Duration::from_micros(20);
+        let busy = Busy { part: "core thread".into(), percent: 10 };
+        self.drive_master(primary, |master, now| master.set_busy(now, busy, 60));
+        for first in (1000..).step_by(20).take(160) {
+            self.call(client, self.put_of(first..first + 20), HEALS_WITHIN);
+            self.run_for(Duration::from_millis(50));
+        }
+        let (mean, leader) = (self.mean_time_of_puts(), self.primary().map(|it| it.0));
+        if mean > ON_TIME / 2 || leader == Some(primary) {
+            self.oracle.violate(Promise::Recovery, format!("a put took {mean:?}, under {leader:?} after {primary}"));
+        }
+    }
+
     fn serve_with_ill_master(&mut self, fault: PartialFault) {
         let (primary, epoch) = (self.primary().expect("it has settled").0, self.oracle.catalog.epoch().0);
         let victim = if fault == PartialFault::StarvedStandby { (primary + 1) % self.plan.masters } else { primary };
@@ -237,16 +271,7 @@ impl World {
         }
         self.run_for(HEALS_WITHIN + Duration::from_secs(1));
         if matches!(fault, PartialFault::StarvedPrimary | PartialFault::StarvedStandby) {
-            let began = self.now;
-            for (key, client) in (0..30).zip(self.client_hosts().cycle()) {
-                let (keys, options) = (vec![KeyDigest::from(key)], PutOptions::default());
-                let sizes = vec![self.size_of(keys[0])];
-                self.call_and_wait(
-                    client,
-                    Call::Put { keys, skipped: 0, beside: None, sizes, prefix: false, options, keep: None },
-                );
-            }
-            let mean = (self.now - began) / 30;
+            let mean = self.mean_time_of_puts();
             let problems = self.primary().map(|(_, master)| master.status().problems).unwrap_or_default();
             if !problems.iter().any(|it| it.kind == "master_slow" && it.subject == address(victim).as_str())
                 || mean > ON_TIME / 2

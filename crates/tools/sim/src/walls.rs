@@ -9,6 +9,7 @@ use kvkeep_client_core::{Call, PutOptions, Status};
 use kvkeep_protocol::{
     KeyDigest, NamespaceId,
     admin::AdminRequest,
+    footprint,
     probe::{self, Guard},
 };
 use rand::Rng;
@@ -21,7 +22,9 @@ use crate::{
 pub const LEASE: Duration = Duration::from_secs(1);
 /// Disks have opened or turned dormant by then, and the masters have a primary.
 pub const SETTLED: Duration = Duration::from_secs(8);
-/// Each object takes one.
+/// A tenant that has saved nothing for this long is idle.
+const IDLE: Duration = Duration::from_secs(70);
+/// Each small object takes one.
 pub const BLOCK: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -30,6 +33,10 @@ pub enum DiskChange {
     Copied,
     /// A node is forgotten, and the idle tenant lends a disk.
     Forgotten,
+    /// A node is away, and the other tenant begins to save only then.
+    Away,
+    /// What the other tenant reads gets extra copies, which fill the disks.
+    FilledWithExtras,
 }
 
 /// Five small disks and no faults.
@@ -59,13 +66,21 @@ pub fn quiet_plan(seed: u64) -> Plan {
 
 pub fn run_walls(seed: u64, change: DiskChange, broken: &[Guard]) -> Option<Violation> {
     probe::set_broken(broken);
-    let mut world = World::new(Plan { lender: change == DiskChange::Forgotten, ..quiet_plan(seed) });
+    let plan = Plan { lender: change == DiskChange::Forgotten, ..quiet_plan(seed) };
+    let mut world = World::new(match change {
+        DiskChange::FilledWithExtras => {
+            Plan { covers_all_reads: true, local_cache: false, peers: false, max_object_bytes: 30 * BLOCK, ..plan }
+        }
+        _ => plan,
+    });
     world.stormy = false;
     world.start_all();
     world.run_for(SETTLED);
     match change {
         DiskChange::Copied => world.save_beside_a_copied_disk(),
         DiskChange::Forgotten => world.save_beside_a_lender(),
+        DiskChange::Away => world.save_while_a_node_is_away(),
+        DiskChange::FilledWithExtras => world.save_among_extras(),
     }
     probe::set_broken(&[]);
     probe::take_reached();
@@ -118,6 +133,48 @@ impl World {
         self.expect_all(idle, 0..blocks / 4);
     }
 
+    fn save_while_a_node_is_away(&mut self) {
+        let (idle, busy, blocks) = (self.client_hosts().start, self.client_hosts().end - 1, self.blocks_per_disk());
+        self.set_quota(idle, 46 * blocks * BLOCK / 10);
+        self.set_quota(busy, 4 * blocks * BLOCK / 10);
+        let held = 45 * blocks / 10;
+        self.save_lone(idle, 0..held);
+        self.run_for(IDLE);
+        self.oracle.upset(Duration::from_secs(3600));
+        let node = self.rng.random_range(self.node_hosts());
+        self.kill(node, false);
+        self.run_for(SETTLED);
+        self.save_lone(busy, 0..2 * blocks);
+        self.expect_all(idle, 0..held);
+        self.expect_all(busy, 2 * blocks - blocks / 20..2 * blocks);
+    }
+
+    fn save_among_extras(&mut self) {
+        let (idle, busy, blocks) = (self.client_hosts().start, self.client_hosts().end - 1, self.blocks_per_disk());
+        self.set_quota(idle, 2 * blocks * BLOCK);
+        self.set_quota(busy, 25 * blocks * BLOCK / 10);
+        let mut bytes = 0;
+        let fits = |key: &u64| {
+            bytes += footprint(self.size_of(u128::from(*key).into()));
+            bytes < 19 * blocks * BLOCK / 10
+        };
+        let held = (0..).take_while(fits).count() as u64;
+        self.save_lone(idle, 0..held);
+        self.run_for(IDLE);
+        let mut most_extras = 0;
+        for key in 10..300 {
+            self.save_one(busy, key);
+            let keys = Vec::from_iter((key - 10..key).map(|it| KeyDigest::from(u128::from(it))));
+            let capacities = keys.iter().map(|&key| self.size_of(key)).collect();
+            self.call_and_wait(busy, Call::Get { keys, capacities, prefix: false });
+            self.run_for(Duration::from_millis(20));
+            most_extras = most_extras.max(self.oracle.catalog.all_extras().extents);
+        }
+        assert!(self.oracle.violation.is_some() || most_extras > 3, "no extras");
+        self.expect_all(idle, 0..held);
+        self.expect_all(busy, 297..300);
+    }
+
     pub fn blocks_per_disk(&self) -> u64 {
         self.oracle.catalog.namespaces().next().expect("one has mounted").1.mounted.disk.geometry.data.length / BLOCK
     }
@@ -138,15 +195,18 @@ impl World {
     }
 
     pub fn save_lone(&mut self, client: HostId, keys: Range<u64>) {
-        for key in keys.map(|it| KeyDigest::from(u128::from(it))) {
-            let (keys, sizes, options) = (vec![key], vec![self.size_of(key)], PutOptions::default());
-            let put = Call::Put { keys, skipped: 0, beside: None, sizes, prefix: false, options, keep: None };
-            let statuses = self.call_and_wait(client, put);
-            if statuses != [Status::Saved] {
-                return self.oracle.violate(Promise::Recovery, format!("a put within its quota was {statuses:?}"));
-            }
-        }
+        keys.for_each(|key| self.save_one(client, key));
         self.run_for(LEASE);
+    }
+
+    fn save_one(&mut self, client: HostId, key: u64) {
+        let key = KeyDigest::from(u128::from(key));
+        let (keys, sizes, options) = (vec![key], vec![self.size_of(key)], PutOptions::default());
+        let put = Call::Put { keys, skipped: 0, beside: None, sizes, prefix: false, options, keep: None };
+        let statuses = self.call_and_wait(client, put);
+        if statuses != [Status::Saved] {
+            self.oracle.violate(Promise::Recovery, format!("a put within its quota was {statuses:?}"));
+        }
     }
 
     pub fn expect_all(&mut self, client: HostId, keys: Range<u64>) {

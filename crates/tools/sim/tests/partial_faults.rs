@@ -60,6 +60,11 @@ fn a_starved_primary_hands_over() {
 }
 
 #[test]
+fn a_primary_that_holds_up_every_standby_steps_down() {
+    holds_only_with(Guard::SlowPrimaryStepsDown, PartialFault::ThrottledPrimary, "a put took");
+}
+
+#[test]
 fn a_starved_standby_is_left() {
     holds_only_with(Guard::SlowMastersAreLeft, PartialFault::StarvedStandby, "a put took");
 }

@@ -32,11 +32,11 @@ fn clients_that_save_in_their_own_racks_break_no_promise() {
 
 #[test]
 fn a_shared_head_is_copied_while_racks_come_and_go() {
-    let plan = |seed| Plan { shares_a_head: true, ..Plan::from_seed(seed).in_racks() };
+    let plan = |seed| Plan { shares_a_head: true, covers_all_reads: false, ..Plan::from_seed(seed).in_racks() };
     let is_copied = |&seed: &u64| {
         let report = run(plan(seed), &[]);
         assert_eq!(report.violation, None, "seed {seed}");
-        ["master: found a shared head", "oracle: an extra copy was logged"]
+        ["master: found a shared head", "oracle: the first block of all got an extra copy"]
             .iter()
             .all(|it| report.reached.contains_key(it))
     };

@@ -6,17 +6,30 @@ use rayon::prelude::*;
 
 const SEEDS: u64 = 20;
 
+fn holds_only_with(guard: Guard, change: DiskChange) {
+    let violations = |broken: &[Guard]| -> Vec<_> {
+        (0..SEEDS).into_par_iter().filter_map(|seed| Some((seed, run_walls(seed, change, broken)?))).collect()
+    };
+    assert_eq!(violations(&[]), [], "{change:?}");
+    let caught = violations(&[guard]).iter().filter(|it| it.1.detail.contains("within its share")).count();
+    println!("{caught} seeds caught {guard:?}");
+    assert!(caught > 0, "no seed noticed {guard:?}");
+}
+
 #[test]
 fn a_copied_disk_and_a_forgotten_node_cost_no_tenant_its_share() {
-    for (change, guard) in
-        [(DiskChange::Copied, Guard::TwinsGoFirst), (DiskChange::Forgotten, Guard::ForgottenNodesCountFirst)]
-    {
-        let violations = |broken: &[Guard]| -> Vec<_> {
-            (0..SEEDS).into_par_iter().filter_map(|seed| Some((seed, run_walls(seed, change, broken)?))).collect()
-        };
-        assert_eq!(violations(&[]), [], "{change:?}");
-        let caught = violations(&[guard]).iter().filter(|it| it.1.detail.contains("within its share")).count();
-        println!("{caught} seeds caught {guard:?}");
-        assert!(caught > 0, "no seed noticed {guard:?}");
-    }
+    holds_only_with(Guard::TwinsGoFirst, DiskChange::Copied);
+    holds_only_with(Guard::ForgottenNodesCountFirst, DiskChange::Forgotten);
+}
+
+/// B2302.
+#[test]
+fn a_node_that_is_away_costs_an_idle_tenant_nothing() {
+    holds_only_with(Guard::IdleTenantsAreSheltered, DiskChange::Away);
+}
+
+/// B2500.
+#[test]
+fn nor_do_another_tenants_extras() {
+    holds_only_with(Guard::ExtrasGoBeforeIdleTenants, DiskChange::FilledWithExtras);
 }

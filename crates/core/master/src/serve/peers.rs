@@ -5,6 +5,7 @@ use kvkeep_protocol::{
     Address, NamespaceId, Time,
     admin::Busy,
     mount::{Mark, Recovery},
+    probe::{self, Guard},
     wire::Wire,
 };
 
@@ -65,7 +66,7 @@ impl Master {
             self.out.effects.push(Effect::SendToPeer { to, message: ToPeer::Stalled(percent) });
         }
         let Role::Primary(_) = self.role else { return };
-        let all_lag = self.consensus.holds_up_standbys();
+        let all_lag = self.consensus.holds_up_standbys() && !probe::broken(Guard::SlowPrimaryStepsDown);
         let Some(to) = self.health.successor(now, me, |who| all_lag || self.consensus.can_take_over(who)) else {
             return;
         };

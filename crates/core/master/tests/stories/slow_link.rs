@@ -17,6 +17,7 @@ const FAR: usize = 0;
 const SLOW_BYTE: Duration = Duration::from_micros(50);
 
 struct Standby {
+    name: &'static str,
     master: Master,
     log: LogStore,
     /// What the primary has sent, by when it arrives.
@@ -26,20 +27,22 @@ struct Standby {
 
 struct Group {
     stage: Stage,
+    /// Of the stage's master.
+    name: &'static str,
     standbys: [Standby; 2],
 }
 
 impl Group {
     fn around(stage: Stage) -> Self {
-        let standby = |name: &str| {
+        let standby = |name: &'static str| {
             let opened = kvkeep_consensus::open(Arc::new(MemoryFolder::default())).unwrap();
             let mut config = kvkeep_consensus::Config::new(name.into(), vec![PRIMARY.into(), name.into()]);
             config.join = true;
             let seed = *blake3::hash(name.as_bytes()).as_bytes();
             let master = Master::new(Config::new(config), opened.restored, seed, Time(stage.now), stage.wall());
-            Standby { master, log: opened.log, link: VecDeque::new(), byte_time: Duration::ZERO }
+            Standby { name, master, log: opened.log, link: VecDeque::new(), byte_time: Duration::ZERO }
         };
-        let mut group = Self { standbys: STANDBYS.map(standby), stage };
+        let mut group = Self { standbys: STANDBYS.map(standby), name: PRIMARY, stage };
         for name in STANDBYS {
             assert_eq!(group.stage.admin(AdminRequest::AddMaster(name.into())), AdminReply::Done);
             group.pass(3, |_| {});
@@ -58,26 +61,33 @@ impl Group {
     fn tick(&mut self) {
         self.stage.pass_ms(10);
         let (now, sent) = (Time(self.stage.now), mem::take(&mut self.stage.to_peers));
-        for (name, Standby { master, log, link, byte_time }) in STANDBYS.into_iter().zip(&mut self.standbys) {
+        for &mut Standby { name, ref mut master, ref mut log, ref mut link, byte_time } in &mut self.standbys {
             for (_, message) in sent.iter().filter(|(to, _)| to.as_str() == name) {
                 let start = link.back().map_or(now.0, |&(free, _)| now.0.max(free));
-                link.push_back((start + *byte_time * wire::to_vec(message).len() as u32, message.clone()));
+                link.push_back((start + byte_time * wire::to_vec(message).len() as u32, message.clone()));
             }
             while let Some((_, message)) = link.pop_front_if(|(at, _)| *at <= now.0) {
-                master.peer_message(now, &PRIMARY.into(), message);
+                master.peer_message(now, &self.name.into(), message);
             }
             master.tick(now, self.stage.wall());
             for effect in Vec::from_iter(master.flush(now).unwrap()) {
                 match effect {
                     Effect::Store(batch) => master.stored(now, log.write(&[batch]).unwrap()),
                     Effect::RunPolicy(turn) => master.policy_ran(now, turn.run()),
-                    Effect::SendToPeer { to, message } if to.as_str() == PRIMARY => {
+                    Effect::SendToPeer { to, message } if to.as_str() == self.name => {
                         self.stage.master.peer_message(now, &name.into(), message);
                     }
                     _ => {}
                 }
             }
         }
+    }
+
+    /// Has the nodes and clients turn to the far standby, which has taken over.
+    fn follow_far(&mut self) {
+        let far = &mut self.standbys[FAR];
+        mem::swap(&mut self.name, &mut far.name);
+        self.stage.swap_master(&mut far.master, &mut far.log);
     }
 
     /// Slows the far link, and saves 2,000 objects a second until its standby lags.

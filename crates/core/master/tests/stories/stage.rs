@@ -182,6 +182,13 @@ impl Stage {
         self.boot.into_iter().for_each(|boot| self.master.set_boot(boot));
     }
 
+    /// For a master that leads.
+    pub fn swap_master(&mut self, master: &mut Master, log: &mut LogStore) {
+        std::mem::swap(&mut self.master, master);
+        std::mem::swap(&mut self.log, log);
+        self.mount_once_it_leads();
+    }
+
     pub fn mount_once_it_leads(&mut self) {
         while self.master.announced().leads.is_none() {
             self.pass_ms(10);

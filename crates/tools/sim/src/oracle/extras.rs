@@ -39,6 +39,9 @@ impl Oracle {
             catalog.copies(name).find(|&slot| Some(catalog.namespace_of(slot)) == home && catalog.is_extra(slot));
         let Some(record) = slot.map(|slot| catalog.record(slot)) else { return };
         probe::reached("oracle: an extra copy was logged");
+        if self.runs[&record.object].iter().any(|value| value.name.key == 0.into()) {
+            probe::reached("oracle: the first block of all got an extra copy");
+        }
         self.extras.adopted += if record.is_adopted() { record.footprint() } else { 0 };
         let most = self.extras.most_capacity / 5 + self.extras.adopted;
         self.require(all.bytes <= most, Promise::NoLoss, || format!("extras take {} bytes, past a fifth", all.bytes));

@@ -32,6 +32,8 @@ pub(super) struct Subtrees {
     offers: BTreeMap<Name, Vec<(Rc<Value>, Duration)>>,
     /// The blocks that any call has asked to pin or keep, and those that were pinned because a save put them before such a block.
     protected: BTreeSet<Name>,
+    /// For each block, those that any call has named just before it.
+    named_before: BTreeMap<Name, BTreeSet<Name>>,
     /// Whether any object was stored below the level at which snapshots hold parents.
     may_lack_parents: bool,
 }
@@ -47,6 +49,25 @@ impl Oracle {
 
     pub fn protecting(&mut self, names: impl Iterator<Item = Name>) {
         self.subtrees.protected.extend(names);
+    }
+
+    /// A call has named these as a chain.
+    pub fn chaining(&mut self, chain: &[Name]) {
+        chain.windows(2).for_each(|pair| _ = self.subtrees.named_before.entry(pair[1]).or_default().insert(pair[0]));
+    }
+
+    /// The log has changed this object's pin. That is in order only if it holds a protected block, or one that leads to such a block.
+    fn pinning(&mut self, name: Name) {
+        let Some(record) = self.catalog.holder(name).filter(|record| record.is_pinned()) else { return };
+        let blocks = Vec::from_iter(self.runs[&record.object].iter().map(|value| value.name));
+        let Subtrees { protected, named_before, .. } = &mut self.subtrees;
+        let (mut leading, mut unvisited) = (protected.clone(), Vec::from_iter(protected.iter().copied()));
+        while let Some(block) = unvisited.pop() {
+            unvisited.extend(named_before.get(&block).into_iter().flatten().filter(|&&it| leading.insert(it)));
+        }
+        let has_cause = blocks.iter().any(|block| leading.contains(block));
+        protected.extend(blocks);
+        self.require(has_cause, Promise::Pinned, || format!("{name:?} was pinned without cause"));
     }
 
     /// After a primary's flush. Its policy can't know of a child that is stored while victims are being chosen.
@@ -86,7 +107,7 @@ impl Oracle {
                     self.subtrees.evicted_by_entry.push(name);
                 }
             }
-            Change::Pin(name) => _ = self.subtrees.protected.insert(name),
+            Change::Pin(name) => self.pinning(name),
             _ => {}
         }
     }

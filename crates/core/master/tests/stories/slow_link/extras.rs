@@ -5,7 +5,7 @@ use kvkeep_protocol::control::ToMaster;
 use super::*;
 
 #[test]
-fn extras_are_known_after_a_handover_and_stay_until_their_originals_have_opened() {
+fn a_successor_drops_extras_first_but_only_once_their_originals_have_opened() {
     let mut group = Group::around(Stage::with_nodes(1));
     for key in 0..20 {
         let put = group.stage.wanted(key, SMALL);
@@ -29,4 +29,9 @@ fn extras_are_known_after_a_handover_and_stay_until_their_originals_have_opened(
     group.pass(1, |_| {});
     let status = group.standbys[FAR].master.status();
     assert_eq!((status.objects, status.extra_copies, status.tenants[0].quota), (20, 20, Some(24 * 4096)));
+
+    // With its extras a tenant may pass its quota by an eighth.
+    group.follow_far();
+    group.pass(3, |_| {});
+    assert_eq!([0, 1].map(|disk| group.stage.namespace(disk).objects), [20, 7]);
 }
