@@ -69,10 +69,21 @@ perhaps because they were still copying after the prefill. That was not traced. 
 Each master counts the gaps of over 40 ms between its ticks. That alone missed a real case: on virtual machines, a host took 55 to 65% of the primary's CPU for 9 s, with hardly a long pause. So stolen time counts too.
 Both standbys then lagged, and neither counted as fit to take over. A handover that waits for the backlog was tried, and did not end in 9 s on a link of 2.4 Mbit/s. Such a primary now steps down, and another led within 2 s in all 20 seeds.
 
+At first it stepped down only once every standby had said that it lagged. A scene in the simulator, with stolen time and a link of 50 kB/s, showed the gap in that: a backlog that is too long for a handover need not be long enough to count as a lag.
+In four seeds of eight the role stayed for 7.6 to 13 s, through one or two failed handovers. Now a primary also steps down when its handover has failed, and all eight pass.
+
 Three things keep an overload from moving the role. A master that is busy does not count its gaps. At least half of the others must be well. And if a former slow primary got well as a standby, the load is blamed for ten minutes.
 A limit of a fraction of a core looks just like starvation, so there the role moves once. At first it moved twice, since the report that caused a handover could arrive after it.
 
 ## Announcements and backing off
 
 A crowded primary tells its clients of itself once the disks that have mounted are open, or after 80 ms. A prefix waits 90 ms for a quarantined disk, where it waited 50, since quarantines of 53 to 80 ms had cost 7% of a second's lookups.
-A client's pings of a node that does not answer slow from one a second to one in seven. None of these three was measured by itself.
+A client's pings of a node that does not answer slow from one a second to one in seven. The last two were not measured by themselves.
+
+The first was, in the simulator, over the second after a killed primary and with 12 seeds each. It spares about a third of the late hits at a moderate load, and in two of the three settings it makes more puts late. Single seeds go either way, so it has a story and no oracle.
+
+| Clients, and the load on the masters' links | Hits that were late, without it | With it | Puts that were late, without it | With it |
+|---|---|---|---|---|
+| 300 at 30% | 387 | 266 | 83 | 0 |
+| 300 at 50% | 1,231 | 1,294 | 47 | 558 |
+| 2,000 at 30% | 4,390 | 3,024 | 314 | 1,650 |

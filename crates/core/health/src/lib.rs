@@ -10,5 +10,5 @@ mod reachability;
 mod symptom;
 
 pub use disks::DiskHealth;
-pub use masters::MasterHealth;
+pub use masters::{GiveUp, MasterHealth};
 pub use reachability::Reachability;

@@ -23,10 +23,18 @@ const SLOW_FROM: u8 = 40;
 const WELL_BELOW: u8 = 12;
 /// A master whose busiest thread runs for this much of the time makes its own stalls.
 const BUSY_FROM: u8 = 40;
+/// A handover that has not ended by then has failed, as when its backlog could not be sent in time.
+const HANDOVER_ENDS_WITHIN: Duration = Duration::from_secs(2);
 /// A handover pauses the puts, so one that fails is not tried again at once.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// For so long after a slow primary got well by giving up its role, the load is taken for the cause.
 const LOAD_IS_BLAMED_FOR: Duration = Duration::from_secs(600);
+
+#[derive(Debug, PartialEq)]
+pub enum GiveUp {
+    HandOver(Address),
+    StepDown,
+}
 
 #[derive(Default)]
 pub struct MasterHealth {
@@ -36,7 +44,7 @@ pub struct MasterHealth {
     last_tick: Option<Time>,
     period_began: Time,
     stalled: Duration,
-    next_handover: Time,
+    last_handover: Option<Time>,
 }
 
 #[derive(Default)]
@@ -97,9 +105,16 @@ impl MasterHealth {
             && !probe::broken(Guard::SlowMastersAreLeft)
     }
 
-    /// For the primary: the standby that it should hand over to now, among those that `can_lead`.
-    pub fn successor(&mut self, now: Time, me: &Address, can_lead: impl Fn(&Address) -> bool) -> Option<Address> {
-        if now < self.next_handover || self.masters.get(me)?.stalled_percent < SLOW_FROM || !self.is_slow(now, me) {
+    /// For the primary: how it should give up its role now, if at all. It steps down only if the others `could_elect` one of
+    /// themselves, and it has no successor that `can_lead` or has failed to hand over.
+    pub fn review_role(
+        &mut self,
+        now: Time,
+        me: &Address,
+        could_elect: bool,
+        can_lead: impl Fn(&Address) -> bool,
+    ) -> Option<GiveUp> {
+        if self.masters.get(me)?.stalled_percent < SLOW_FROM || !self.is_slow(now, me) {
             return None;
         }
         let well = || self.masters.iter().filter(|(_, it)| it.is_well(now));
@@ -107,10 +122,16 @@ impl MasterHealth {
         if well().any(|(_, it)| got_well_as_standby(it)) && !probe::broken(Guard::OverloadKeepsPrimary) {
             return None;
         }
-        let fit = well().filter(|(who, it)| !it.symptom.recurs() && can_lead(who));
-        let best = fit.min_by_key(|(_, it)| it.stalled_percent)?.0.clone();
-        self.next_handover = now + RETRY_AFTER;
-        Some(best)
+        let fit = || well().filter(|(_, it)| !it.symptom.recurs());
+        let step_down = (could_elect && fit().next().is_some() && !probe::broken(Guard::SlowPrimaryStepsDown))
+            .then_some(GiveUp::StepDown);
+        if let Some(since) = self.last_handover.map(|at| now - at).filter(|&since| since < RETRY_AFTER) {
+            return step_down.filter(|_| since >= HANDOVER_ENDS_WITHIN);
+        }
+        let best = fit().filter(|(who, _)| can_lead(who)).min_by_key(|(_, it)| it.stalled_percent);
+        let Some((best, _)) = best else { return step_down };
+        self.last_handover = Some(now);
+        Some(GiveUp::HandOver(best.clone()))
     }
 
     pub fn problems(&self) -> impl Iterator<Item = Problem> {

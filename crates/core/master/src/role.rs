@@ -7,7 +7,6 @@ use kvkeep_consensus::{Config, Consensus};
 use kvkeep_protocol::{
     ConnectionId, Epoch, Time,
     control::{Announce, FromMaster, History},
-    probe::{self, Guard},
 };
 use rand::Rng;
 
@@ -108,8 +107,7 @@ impl Master {
         };
         // A crowd's requests would queue on the link that the fences need, only to be told to wait.
         let is_opening = matches!(&self.role, Role::Primary(primary) if self.is_crowded && primary.is_opening(now));
-        let holds_back = is_opening && !probe::broken(Guard::CrowdsAwaitOpenDisks);
-        let due = if holds_back { Vec::new() } else { self.announcer.take_due(now, has_news) };
+        let due = if is_opening { Vec::new() } else { self.announcer.take_due(now, has_news) };
         for connection in at_once.into_iter().chain(due) {
             self.out.send(connection, self.announcement_for(connection));
         }

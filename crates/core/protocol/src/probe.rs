@@ -83,10 +83,8 @@ pub enum Guard {
     OneClientHidesNothing,
     /// Broken: a master that keeps stalling keeps its role and its clients.
     SlowMastersAreLeft,
-    /// Broken: a slow primary whose standbys all lag waits for one to catch up.
+    /// Broken: a slow primary leaves its role only by a handover, which waits for its backlog.
     SlowPrimaryStepsDown,
-    /// Broken: a crowd hears of a new primary before its disks are open.
-    CrowdsAwaitOpenDisks,
     /// Broken: while a node is away, an idle tenant gives up room like any other.
     IdleTenantsAreSheltered,
     /// Broken: an idle tenant is evicted from while other disks hold extras.

@@ -33,7 +33,7 @@ pub enum DiskChange {
     Copied,
     /// A node is forgotten, and the idle tenant lends a disk.
     Forgotten,
-    /// A node is away, and the other tenant begins to save only then.
+    /// The node that had most of the free room is away, and the other tenant begins to save only then.
     Away,
     /// What the other tenant reads gets extra copies, which fill the disks.
     FilledWithExtras,
@@ -135,14 +135,15 @@ impl World {
 
     fn save_while_a_node_is_away(&mut self) {
         let (idle, busy, blocks) = (self.client_hosts().start, self.client_hosts().end - 1, self.blocks_per_disk());
-        self.set_quota(idle, 46 * blocks * BLOCK / 10);
-        self.set_quota(busy, 4 * blocks * BLOCK / 10);
-        let held = 45 * blocks / 10;
+        let held = 47 * blocks / 10;
         self.save_lone(idle, 0..held);
-        self.run_for(IDLE);
         self.oracle.upset(Duration::from_secs(3600));
-        let node = self.rng.random_range(self.node_hosts());
-        self.kill(node, false);
+        self.start(self.spare_host());
+        self.run_for(SETTLED);
+        self.set_quota(idle, 49 * blocks * BLOCK / 10);
+        self.set_quota(busy, blocks * BLOCK);
+        self.run_for(IDLE);
+        self.kill(self.spare_host(), false);
         self.run_for(SETTLED);
         self.save_lone(busy, 0..2 * blocks);
         self.expect_all(idle, 0..held);
@@ -151,15 +152,18 @@ impl World {
 
     fn save_among_extras(&mut self) {
         let (idle, busy, blocks) = (self.client_hosts().start, self.client_hosts().end - 1, self.blocks_per_disk());
-        self.set_quota(idle, 2 * blocks * BLOCK);
-        self.set_quota(busy, 25 * blocks * BLOCK / 10);
         let mut bytes = 0;
         let fits = |key: &u64| {
             bytes += footprint(self.size_of(u128::from(*key).into()));
-            bytes < 19 * blocks * BLOCK / 10
+            bytes < 3 * blocks * BLOCK
         };
         let held = (0..).take_while(fits).count() as u64;
         self.save_lone(idle, 0..held);
+        self.oracle.upset(SETTLED);
+        self.start(self.spare_host());
+        self.run_for(SETTLED);
+        self.set_quota(idle, 31 * blocks * BLOCK / 10);
+        self.set_quota(busy, 29 * blocks * BLOCK / 10);
         self.run_for(IDLE);
         let mut most_extras = 0;
         for key in 10..300 {

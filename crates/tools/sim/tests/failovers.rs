@@ -62,25 +62,3 @@ fn a_frozen_primary_costs_stored_prefixes_under_a_tenth_of_one_second() {
     let goodput = run_spells(plan, &[spell(None), spell(Some(Loss::Frozen))]).unwrap()[1];
     assert!(goodput.lookups > 1000 && goodput.hits_on_time * 10 > goodput.lookups * 9, "{goodput:?}");
 }
-
-#[test]
-fn a_crowd_that_hears_of_a_new_primary_once_its_disks_are_open_loses_fewer_hits() {
-    for (us, load, clients) in [(400, 0.3, 300), (100, 0.3, 2000), (100, 0.6, 2000)] {
-        for seed in 0..2 {
-            for broken in [&[][..], &[kvkeep_protocol::probe::Guard::CrowdsAwaitOpenDisks]] {
-                kvkeep_protocol::probe::set_broken(broken);
-                let plan = Plan {
-                    seed,
-                    shared_link_time: Duration::from_micros(us),
-                    lookup_time: Duration::from_micros(10),
-                    ..crowd(clients)
-                };
-                let spell = |loss| Spell { calls: Calls::Fleet, load, lasts: Duration::from_secs(1), loss };
-                println!(
-                    "{us} {load} {broken:?} {:?}",
-                    run_spells(plan, &[spell(None), spell(Some(Loss::Killed))]).unwrap()[1]
-                );
-            }
-        }
-    }
-}

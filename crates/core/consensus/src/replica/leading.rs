@@ -137,12 +137,13 @@ impl Consensus {
         has_loaded && self.members.voters.contains(who) && self.keeps_up(who)
     }
 
-    /// On the primary: whether the standbys all lag, which makes it the likelier cause, and could elect one of themselves.
-    pub fn holds_up_standbys(&self) -> bool {
+    /// On the primary: whether the standbys could elect one of themselves, though they may lag.
+    pub fn could_elect_another(&self) -> bool {
         let standbys = || self.members.all_voters().filter(|who| **who != self.config.me);
-        let hears_all = |who: &Address| self.peers.get(who).is_some_and(|peer| peer.unheard.is_empty());
+        let is_ready =
+            |who: &Address| self.peers.get(who).is_some_and(|peer| peer.unheard.is_empty() && !peer.standing.loading);
         self.members.has_quorum(|who| *who != self.config.me)
-            && standbys().all(|who| self.lags(who) && self.is_live(who) && hears_all(who))
+            && standbys().all(|who| self.is_live(who) && is_ready(who))
     }
 
     /// Steps down, and leaves the next election to the others. Unlike a handover, it waits for no backlog and drops it.

@@ -51,10 +51,12 @@ fn a_primary_whose_own_link_makes_every_standby_lag_can_leave_the_role_to_them()
         let mut world = World::new(3, seed);
         world.wait_until_healthy();
         let primary = world.primary().unwrap();
-        assert!(!world.consensus(primary).holds_up_standbys());
         world.proposal_bytes = 4000;
         world.narrow.extend((0..3).map(|to| ((primary, to), (NARROW_BYTES_PER_MS, 0))));
-        world.wait_until("both to lag", |world| world.consensus(primary).holds_up_standbys());
+        world.wait_until("both to lag", |world| {
+            (0..3).all(|it| it == primary || world.consensus(primary).lags(&address(it)))
+        });
+        assert!(world.consensus(primary).could_elect_another());
         world.consensus(primary).abdicate();
         let took = world.wait_until("another primary", |world| world.primary().is_some_and(|it| it != primary));
         assert!(took < 2000, "seed {seed} took {took} ms");

@@ -1,11 +1,11 @@
 //! What a master says to the others, apart from the polls that lookups make on their own threads.
 
 use kvkeep_consensus::PeerMessage;
+use kvkeep_health::GiveUp;
 use kvkeep_protocol::{
     Address, NamespaceId, Time,
     admin::Busy,
     mount::{Mark, Recovery},
-    probe::{self, Guard},
     wire::Wire,
 };
 
@@ -66,15 +66,16 @@ impl Master {
             self.out.effects.push(Effect::SendToPeer { to, message: ToPeer::Stalled(percent) });
         }
         let Role::Primary(_) = self.role else { return };
-        let all_lag = self.consensus.holds_up_standbys() && !probe::broken(Guard::SlowPrimaryStepsDown);
-        let Some(to) = self.health.successor(now, me, |who| all_lag || self.consensus.can_take_over(who)) else {
+        let could_elect = self.consensus.could_elect_another();
+        let Some(way) = self.health.review_role(now, me, could_elect, |who| self.consensus.can_take_over(who)) else {
             return;
         };
-        tracing::warn!("this master keeps stalling, so it gives up the primary's role");
-        if all_lag {
-            self.consensus.abdicate();
-        } else {
-            self.as_primary(now, |primary, cx| primary.handover.prepare(cx, None, Some(to)));
+        tracing::warn!(?way, "this master keeps stalling, so it gives up the primary's role");
+        match way {
+            GiveUp::HandOver(to) => {
+                _ = self.as_primary(now, |primary, cx| primary.handover.prepare(cx, None, Some(to)))
+            }
+            GiveUp::StepDown => self.consensus.abdicate(),
         }
     }
 
