@@ -55,3 +55,8 @@ The slowest tenth of the restarts were on machines that lost 11% of their CPU at
 | Clients | 3, 4, 5 | 11, 14, 15 | 0 | 4, 30, 34 | 83, 88, 88 |
 
 So the machines mostly wait, and sending costs three to four times what computing does. Each master handles about 100,000 packets a second, and eight of every nine lookups are the probes' stand-in.
+
+## The second question
+
+Since that run, objects that are read get extra copies, a slow primary gives up its role, and clients dial a dead master once. Do those remove the unavailable keys of a wave and the collapse under a slow primary?
+The same 78 machines are the smallest cluster that can say, for the reasons above.
