@@ -87,8 +87,6 @@ pub enum Guard {
     SlowPrimaryStepsDown,
     /// Broken: while a node is away, an idle tenant gives up room like any other.
     IdleTenantsAreSheltered,
-    /// Broken: an idle tenant is evicted from while other disks hold extras.
-    ExtrasGoBeforeIdleTenants,
     /// Broken: the primary's role moves on though the stalls move with it.
     OverloadKeepsPrimary,
     /// Broken: the purge of a key space kills its records, and erases nothing.

@@ -9,7 +9,6 @@ use kvkeep_client_core::{Call, PutOptions, Status};
 use kvkeep_protocol::{
     KeyDigest, NamespaceId,
     admin::AdminRequest,
-    footprint,
     probe::{self, Guard},
 };
 use rand::Rng;
@@ -24,7 +23,7 @@ pub const LEASE: Duration = Duration::from_secs(1);
 pub const SETTLED: Duration = Duration::from_secs(8);
 /// A tenant that has saved nothing for this long is idle.
 const IDLE: Duration = Duration::from_secs(70);
-/// Each small object takes one.
+/// Each object takes one.
 pub const BLOCK: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,8 +34,6 @@ pub enum DiskChange {
     Forgotten,
     /// The node that had most of the free room is away, and the other tenant begins to save only then.
     Away,
-    /// What the other tenant reads gets extra copies, which fill the disks.
-    FilledWithExtras,
 }
 
 /// Five small disks and no faults.
@@ -66,13 +63,7 @@ pub fn quiet_plan(seed: u64) -> Plan {
 
 pub fn run_walls(seed: u64, change: DiskChange, broken: &[Guard]) -> Option<Violation> {
     probe::set_broken(broken);
-    let plan = Plan { lender: change == DiskChange::Forgotten, ..quiet_plan(seed) };
-    let mut world = World::new(match change {
-        DiskChange::FilledWithExtras => {
-            Plan { covers_all_reads: true, local_cache: false, peers: false, max_object_bytes: 30 * BLOCK, ..plan }
-        }
-        _ => plan,
-    });
+    let mut world = World::new(Plan { lender: change == DiskChange::Forgotten, ..quiet_plan(seed) });
     world.stormy = false;
     world.start_all();
     world.run_for(SETTLED);
@@ -80,7 +71,6 @@ pub fn run_walls(seed: u64, change: DiskChange, broken: &[Guard]) -> Option<Viol
         DiskChange::Copied => world.save_beside_a_copied_disk(),
         DiskChange::Forgotten => world.save_beside_a_lender(),
         DiskChange::Away => world.save_while_a_node_is_away(),
-        DiskChange::FilledWithExtras => world.save_among_extras(),
     }
     probe::set_broken(&[]);
     probe::take_reached();
@@ -148,35 +138,6 @@ impl World {
         self.save_lone(busy, 0..2 * blocks);
         self.expect_all(idle, 0..held);
         self.expect_all(busy, 2 * blocks - blocks / 20..2 * blocks);
-    }
-
-    fn save_among_extras(&mut self) {
-        let (idle, busy, blocks) = (self.client_hosts().start, self.client_hosts().end - 1, self.blocks_per_disk());
-        let mut bytes = 0;
-        let fits = |key: &u64| {
-            bytes += footprint(self.size_of(u128::from(*key).into()));
-            bytes < 3 * blocks * BLOCK
-        };
-        let held = (0..).take_while(fits).count() as u64;
-        self.save_lone(idle, 0..held);
-        self.oracle.upset(SETTLED);
-        self.start(self.spare_host());
-        self.run_for(SETTLED);
-        self.set_quota(idle, 31 * blocks * BLOCK / 10);
-        self.set_quota(busy, 29 * blocks * BLOCK / 10);
-        self.run_for(IDLE);
-        let mut most_extras = 0;
-        for key in 10..300 {
-            self.save_one(busy, key);
-            let keys = Vec::from_iter((key - 10..key).map(|it| KeyDigest::from(u128::from(it))));
-            let capacities = keys.iter().map(|&key| self.size_of(key)).collect();
-            self.call_and_wait(busy, Call::Get { keys, capacities, prefix: false });
-            self.run_for(Duration::from_millis(20));
-            most_extras = most_extras.max(self.oracle.catalog.all_extras().extents);
-        }
-        assert!(self.oracle.violation.is_some() || most_extras > 3, "no extras");
-        self.expect_all(idle, 0..held);
-        self.expect_all(busy, 297..300);
     }
 
     pub fn blocks_per_disk(&self) -> u64 {

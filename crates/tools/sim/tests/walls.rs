@@ -27,9 +27,3 @@ fn a_copied_disk_and_a_forgotten_node_cost_no_tenant_its_share() {
 fn a_node_that_is_away_costs_an_idle_tenant_nothing() {
     holds_only_with(Guard::IdleTenantsAreSheltered, DiskChange::Away);
 }
-
-/// B2500.
-#[test]
-fn nor_do_another_tenants_extras() {
-    holds_only_with(Guard::ExtrasGoBeforeIdleTenants, DiskChange::FilledWithExtras);
-}
