@@ -46,8 +46,8 @@ The third and fourth rows are from the `extras` example with 38,000 blocks of mi
 | Choose among 32 extras to drop, and not 8 | 8.3% |
 | Let reads pay for four times as many replacements | 8.7% |
 
-On the public trace, with the third and fourth rules, extras kept 99.2, 99.7, **97.9**, 98.7, 99.5 and 99.5% of the hits at 5,000, 8,000, 10,000, 20,000, 50,000 and 150,000 blocks. The limit is 98%.
-At 10,000 blocks it was 98.4% without the fourth rule. Extras end with 0.3% of that cache, so this may be chance in what the policy learns. That was a form of the rule which assumed no misses in the steps that are not yet known.
+At first the fourth rule assumed no misses in the steps that are not yet known. On the public trace, extras then kept only 97.9% of the hits at 10,000 blocks, where the limit is 98, and a cache with few reads evicted for them.
+It now assumes one miss for each such step. They keep 99.4, 100.6, 99.2, 99.8, 99.6 and 99.1% at 5,000, 9,000, 10,000, 11,000, 20,000 and 50,000 blocks. Neighbouring sizes differ by a point, so some of that change is chance.
 
 ## Results
 
@@ -64,7 +64,17 @@ These are release builds on an idle machine of 32 threads, with one run each. No
 The killed node's run took 8.1 cores and the slow node's 9.0. The first leaves out the node that was killed.
 At 90 requests a second through a killed primary, the lower share was 97.5% with extras and 97.4% without, on 20.8 and 21.0 cores. The median load took 280 and 291 ms.
 
-With blocks of 2, 8 and 40 MB at 25 requests a second, on the busy machine and before the last rule, a slow node left 97.7% and a killed rack 97.9%. The target is 97%. Extras had 5 to 6% of those three tenants' full cache.
+The rest are single runs on the busy machine. The first three are from before the last rule.
+
+| Run | Lower share | Target |
+|---|---|---|
+| A roll that is not announced, of 50 s | **96.5** | 98.5 |
+| Blocks of 2, 8 and 40 MB at 25 a second: a slow node | 97.7 | 97 |
+| The same with a killed rack | 97.9 | 97 |
+| The same with a killed node | 98.7 | 97 |
+| The same with three faults at once | **96.0** | 97 |
+
+Extras had only 5 to 6% of those three tenants' full cache. A [drain](copies-yield.md) at full speed left 99.1% of 117 loads on time, from 100% before it.
 
 ## What stands in the way
 
@@ -72,6 +82,10 @@ With blocks of 2, 8 and 40 MB at 25 requests a second, on the busy machine and b
   With the floor, 98.3 to 98.6% is the most to expect. Two runs had 99.0 and 97.7%.
 - **Three faults at once.** The slow link of 12 MB/s must carry its blocks with one copy, and those whose other copy was on the dead node. By estimate, each is 5 to 8 MB/s. A copy must cross that link too, so it helps only a block that is read again.
   In the one run that was traced, 2.6 of the 3.2 points were reads that were slow or refused, and all but 0.04 of that at blocks with one copy.
+- **A roll that is not announced.** Some node is nearly always away. Of the 3.5 points, 2.6 were blocks that had never been loaded, or first within about a second before the load or since the roll began.
+- **An empty node with a slow link still makes a full cluster slower.** One of 100 Mbit/s joined four of 1 Gbit/s, under 30 loads and 10 saves a second, each of 4 MiB. In two runs, 300 to 400 MiB of it were taken or reserved within five seconds.
+  Loads on time fell from 94 to 76%, and from 90 to 58%. By reading, its free room draws every put until its first backlog shows, and 120 to 140 MiB of new objects are more than its link can serve.
+  Letting a new disk's share rise only with the rate that it has shown might end that, and was not built.
 - Extras still add about half of the puts' bytes to the nodes' links below capacity.
 
 ## Wrong guesses
