@@ -88,23 +88,31 @@ impl Catalog {
         !is_named && self.level() >= Level::ONE_HISTORY
     }
 
+    /// Whether the log has this name, and the key space holds anything.
+    pub fn lists(&self, tenant: TenantId, key_space: &KeySpace) -> bool {
+        let is_named = |tag: &_| self.key_spaces.names.get(&tenant).is_some_and(|names| names.contains_key(tag));
+        Some(key_space.tag()).filter(is_named).is_some_and(|tag| self.key_space_bytes(tenant, tag) > 0)
+    }
+
+    pub fn has_room_for_name(&self, tenant: TenantId) -> bool {
+        let names = &self.key_spaces.names;
+        names.get(&tenant).is_none_or(|own| own.len() < MAX_NAMES_OF_TENANT)
+            && names.values().map(BTreeMap::len).sum::<usize>() < MAX_NAMES
+    }
+
     pub(crate) fn name_key_space(&mut self, tenant: TenantId, key_space: &KeySpace) {
-        let is_full = |names: &BTreeMap<_, BTreeMap<_, _>>| {
-            names.get(&tenant).is_some_and(|own| own.len() >= MAX_NAMES_OF_TENANT)
-                || names.values().map(BTreeMap::len).sum::<usize>() >= MAX_NAMES
-        };
         if !self.lacks_name(tenant, key_space.tag()) {
             return;
         }
-        let mut names = std::mem::take(&mut self.key_spaces.names);
-        if is_full(&names) {
+        if !self.has_room_for_name(tenant) {
+            let mut names = std::mem::take(&mut self.key_spaces.names);
             names.iter_mut().for_each(|(&whose, own)| own.retain(|&tag, _| self.key_space_bytes(whose, tag) > 0));
             names.retain(|_, own| !own.is_empty());
+            self.key_spaces.names = names;
         }
-        if !is_full(&names) {
-            names.entry(tenant).or_default().insert(key_space.tag(), key_space.clone());
+        if self.has_room_for_name(tenant) {
+            self.key_spaces.names.entry(tenant).or_default().insert(key_space.tag(), key_space.clone());
         }
-        self.key_spaces.names = names;
     }
 
     /// Whether a purge of its tenant or its key space has killed a copy with this grant.

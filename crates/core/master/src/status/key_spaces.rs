@@ -50,7 +50,9 @@ impl Master {
         for (key_space, _) in named.iter().take(MAX_KEY_SPACES).filter(|_| matches!(self.role, Role::Primary(_))) {
             let is_new = before.into_iter().flatten().all(|it| it.key_space != *key_space);
             let tag = key_space.tag();
-            if catalog.lacks_name(tenant, tag) && (is_new || catalog.key_space_bytes(tenant, tag) > 0) {
+            if catalog.lacks_name(tenant, tag)
+                && (is_new || catalog.key_space_bytes(tenant, tag) > 0 && catalog.has_room_for_name(tenant))
+            {
                 self.out.propose(&Command::Tenant(TenantCommand::NameKeySpace(tenant, key_space.clone())));
             }
         }
@@ -134,7 +136,11 @@ impl KeySpaces {
     }
 
     /// The models with the most key spaces come first, and within a model those with the most workers.
-    pub fn by_tenant(&self) -> BTreeMap<TenantId, Vec<KeySpaceStatus>> {
+    /// One that `is_stored` is listed past the bounds, or it would be shown with no workers.
+    pub fn by_tenant(
+        &self,
+        is_stored: impl Fn(TenantId, &KeySpace) -> bool,
+    ) -> BTreeMap<TenantId, Vec<KeySpaceStatus>> {
         let mut models = BTreeMap::<_, BTreeMap<&KeySpace, (u64, Matches)>>::new();
         for worker in self.workers() {
             let of_model = models.entry((worker.tenant, &worker.key_space.model)).or_default();
@@ -147,9 +153,9 @@ impl KeySpaces {
         for ((tenant, _), key_spaces) in models {
             let (listed, mut key_spaces) = (tenants.entry(tenant).or_default(), Vec::from_iter(key_spaces));
             key_spaces.sort_by_key(|&(_, (workers, _))| Reverse(workers));
-            for &(key_space, (workers, recent)) in
-                key_spaces.iter().take(LISTED_OF_MODEL.min(LISTED_OF_TENANT - listed.len()))
-            {
+            let room = LISTED_OF_MODEL.min(LISTED_OF_TENANT.saturating_sub(listed.len()));
+            let chosen = key_spaces.iter().enumerate().filter(|(place, it)| *place < room || is_stored(tenant, it.0));
+            for (_, &(key_space, (workers, recent))) in chosen {
                 listed.push(KeySpaceStatus {
                     key_space: key_space.clone(),
                     workers,
@@ -176,13 +182,13 @@ mod tests {
         };
         (0..100).for_each(|worker| add(worker, &format!("model {worker}"), 0));
         (100..600).for_each(|worker| add(worker, "split", worker.min(590)));
-        let listed = &heard.by_tenant()[&tenant];
+        let listed = &heard.by_tenant(|_, _| false)[&tenant];
         assert_eq!((listed.len(), listed.iter().filter(|it| it.of_model == 491).count()), (32, 8));
         assert_eq!((&*listed[0].key_space.id, listed[0].workers, listed[0].recent.found), ("590", 10, 30));
 
         (100..590).for_each(|worker| heard.closed(ConnectionId(worker)));
-        assert!(heard.by_tenant()[&tenant].iter().all(|it| it.of_model == 1));
+        assert!(heard.by_tenant(|_, _| false)[&tenant].iter().all(|it| it.of_model == 1));
         heard.tick(Time(FORGOTTEN_AFTER));
-        assert!(heard.by_tenant().is_empty());
+        assert!(heard.by_tenant(|_, _| false).is_empty());
     }
 }

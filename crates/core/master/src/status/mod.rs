@@ -156,7 +156,8 @@ impl Master {
         {
             master.role = admin::Role::Standby;
         }
-        let (problems, mut key_spaces) = (self.problems(catalog), self.key_spaces.by_tenant());
+        let (problems, mut key_spaces) =
+            (self.problems(catalog), self.key_spaces.by_tenant(|tenant, it| catalog.lists(tenant, it)));
         let keep_limits = keep_limits(catalog, self.config.max_records, &departed);
         let whole_quotas = BTreeMap::from_iter(catalog.whole_quotas());
         let (client_count, clients) = self.list_clients(catalog, admin::LISTED_CLIENTS);

@@ -123,6 +123,26 @@ fn years_of_new_weights_leave_few_names_and_purges_but_those_that_are_needed() {
 }
 
 #[test]
+fn where_no_two_workers_agree_none_is_shown_as_gone_and_the_log_comes_to_rest() {
+    let mut stage = Stage::with_nodes(0);
+    stage.add_disk(0.into(), 1 << 30, 1000);
+    let name_all = |stage: &mut Stage, saves: bool| {
+        for worker in 0..300 {
+            let (link, id) = (kvkeep_protocol::ConnectionId(1 << 40 | worker), worker.to_string());
+            stage.master.connected(link, kvkeep_protocol::Principal::Tenant(tenant()));
+            let key_space = KeySpace { model: "llama".into(), id: id.clone() };
+            stage.try_ask(link, Request::KeySpace(vec![(key_space, Default::default())]));
+            let reserve = wanted(stage, &id, worker.into());
+            saves.then(|| stage.save(CLIENT, &reserve));
+        }
+        stage.master.catalog().commands_applied()
+    };
+    assert_eq!(name_all(&mut stage, true), name_all(&mut stage, false));
+    let listed = listed(&stage);
+    assert!(listed.len() >= 256 && listed.iter().all(|it| it.ends_with(" 1 1")), "{listed:?}");
+}
+
+#[test]
 fn extra_copies_count_toward_neither_a_key_space_nor_the_compression() {
     let mut stage = Stage::with_nodes(0);
     (0..4).for_each(|disk| stage.add_disk(disk.into(), 1 << 30, 1000));
