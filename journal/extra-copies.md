@@ -86,7 +86,7 @@ Charging every drop to the reads' allowance, and not only those that make way, b
   And the cache's other tenants would still see their objects leave sooner.
 - **Sizing from the estimate for twice the disks.** It needs a guess at the curve's shape, and that fails where the working set only just fits.
 - **Deleting the rebalancing of copies.** Nothing else lets puts of several copies use a new host's room before they evict, so it stays.
-- **Parity** was not reached.
+- **Parity** was built later, only to be [measured](parity.md).
 
 ## Wrong guesses
 
