@@ -54,6 +54,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [The masters' ceilings](master-ceilings.md) | What stopped billions of blocks, other than memory? |
 | | [One master group](one-master-group.md) | Where does it run out, why not several, and what would ten times the fleet take? |
 | | [Choosing a group](choosing-a-group.md) | How does a client pick among several groups, and what do its probes cost? |
+| | [Asking fewer groups](asking-fewer-groups.md) | Whom does a choice ask, and how long does it wait? |
 | | [Groups for the operator](groups-for-the-operator.md) | How do several groups look and act as one cache? |
 | | [Saves with groups and keeps](saves-with-groups-and-keeps.md) | What limits the masters' saves, and their cold start? |
 | Space | [Extents](extents.md) | One extent an object, or several? |
@@ -84,6 +85,9 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Growing a disk](growing-a-disk.md) | Where does the index go when a disk grows? |
 | | [Partial faults](partial-faults.md) | What is done about a node or master that is ill, and not dead? |
 | | [Announced restarts](announced-restarts.md) | Who announces a node's restart, and what does that save? |
+| | [Tracing a fault's losses](tracing-a-faults-losses.md) | Why did a lost or slow node still cost hits, with extra copies on? |
+| | [Parity](parity.md) | Does parity hide a lost node better than extra copies? |
+| | [Drives](drives.md) | How does a running node gain or lose a drive? |
 | Data path | [Node scheduler](node-scheduler.md) | Who decides what moves when links are full? |
 | | [Recompute rate](recompute-rate.md) | What should a load do when it falls behind? |
 | | [Catching up](catching-up.md) | What limits capacity past 100 requests a second? |
@@ -92,6 +96,9 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [The streaming load](streaming-load.md) | What does one lookup allow it? |
 | | [Ranged reads](ranged-reads.md) | What holds loads up when blocks are 2 to 40 MB? |
 | | [One client](one-client.md) | How fast can it load and save, beside Mooncake and a bare loop? |
+| | [Pressing reads](pressing-reads.md) | Who gets a link that several loads want, and what limits capacity? |
+| | [Surges](surges.md) | When does a timeout set a load's pace? |
+| | [Several addresses](several-addresses.md) | How does a machine use several network cards? |
 | | [Encrypting bodies](encrypting-bodies.md) | TLS on every body, or bodies encrypted once? |
 | | [The AES library](aes-library.md) | Whose AES-GCM is fastest, and what else does a byte cost? |
 | | [Encryption at rest](encryption-at-rest.md) | Where do a chunk's nonce and tag go, and what do they cost? |
@@ -132,12 +139,16 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [The status page](status-page.md) | How does it stay true in trouble? |
 | | [Sizing](sizing.md) | How many nodes does a trace need, and what must be assumed? |
 | | [Explaining misses](explaining-misses.md) | Why did a block miss, and what would twice the disks buy? |
+| | [True reports](true-reports.md) | Which reports misled, and how are the clients listed? |
+| | [Renewing a time to live](renewing-a-time-to-live.md) | How does a conversation outlive its `ttl`? |
+| | [Zones](zones.md) | How much traffic can stay in its zone, with even disks? |
 | Testing | [Simulator](simulator.md) | How is the real logic run deterministically? |
 | | [Testing one history](testing-one-history.md) | How do the scenes follow an operator past a refused command? |
 | | [Trying one history](trying-one-history.md) | What did an independent test of the new ids find? |
 | | [Trying the room rules](trying-the-room-rules.md) | What did one of eviction, copies and keeps find? |
 | | [Trying the contract](trying-the-contract.md) | What did one of the engines find? |
 | | [Trying large blocks and extras](trying-large-blocks-and-extras.md) | What did one of ranges, parts, streams and extra copies find? |
+| | [Trying the engines' features](testing-engines-0.6.0.md) | What did one of the tier and of sharing across parallelism find? |
 | | [The changed tests of 0.6.0](review-of-changed-tests-0.6.0.md) | Are they as strict as those that they replace? |
 | | [Steady tests](steady-tests.md) | Why did tests fail by chance? |
 | | [Fuzzing the primary](fuzzing-the-primary.md) | What can a client, lender or node make a master do, and what stops a short cut? |
