@@ -33,7 +33,8 @@ a connection had given. A key is a digest, so nothing said which objects were wh
 The id keeps 72 random bits, and gives 32 to a digest of the key space's id and 24 to a constant that says so. Without the constant, each
 older object would need a counter of its own. The first plan put those bits in the clear. But a run is named by its id, and shards and samples
 go by a few bytes of a name, so they are scrambled by the random part. Two values of one key now share an id once in 2^72 tries, which is
-still rarer than a checksum of 64 bits passing by chance. Two of a tenant's key spaces share a digest once in 4 billion pairs, and `purge` then refuses without `--force`.
+still rarer than a checksum of 64 bits passing by chance. A new object shares an id with some other in its key space far more often: once in 8 × 10^13 puts, if that holds 60 million.
+That gives no wrong bytes, since the log refuses a second run of one name, and every checksum also covers the key. Two of a tenant's key spaces share a digest once in 4 billion pairs, and `purge` then refuses without `--force`.
 
 The purge is the tenant's own, with a narrower test for death: tenant, tag and generation. Sweeps, fences, erasure, witnesses and tickets are
 shared, so their promises are too. A local cache does not know key spaces apart, and is emptied whole, as it is for another tenant's purge. That costs

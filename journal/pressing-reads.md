@@ -44,7 +44,7 @@ There, protecting reused blocks raises the peers' part of the bytes by five poin
 | One order for all tenants at a node; each large block on the next node | About half a point each. The second still breaks the usable share, and no placement that keeps both was built |
 | Extras made until a link is 90% used, or only for relief | 94.6% and 95.7%, against 95.1%. Their copying takes 9 points of the nodes' links here, and about 7 on real processes |
 
-The switches are in the commits from "Try pressing reads, keeping reused blocks and rates from timeouts, by switches" to "Try keeping new loads out of full nodes, and trace each load".
+The switches are in the commits from 9d8d21d3 to 326a0514.
 
 ## On real processes
 

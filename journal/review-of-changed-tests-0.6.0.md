@@ -85,22 +85,22 @@ CI checks this in the simulator's 240 seeds with extras, and has no such scripte
 
 | Test | Verdict | Why |
 |---|---|---|
-| `hot::an_object_that_saturates_its_node…` | **Weaker** | Any object of its size now gets an extra at its first read, so it would pass with no relief at all. The stories in `relief` still show relief, since their objects are too small to earn one otherwise |
+| `hot::an_object_that_saturates_its_node…` | Was weaker. Restored [below](#after-key-spaces-renewals-and-several-addresses) | Any object of its size got an extra at its first read, so it would have passed with no relief at all |
 | The stories that use `take_back_extras`, B1744's included | Rightly changed | Nodes no longer report unread copies, so a quota takes the room. Most assert exact counts, and that the original stays. `a_spare_goes_to_another_rack…` has only an upper bound |
-| `slow_link::extras` | **Weaker** | It shows that a successor knows the extras and keeps them, and no longer that it drops them. That is shown only after a restart |
+| `slow_link::extras` | Was weaker. Restored [below](#after-key-spaces-renewals-and-several-addresses) | It showed that a successor knows the extras and keeps them, and no longer that it drops them |
 | `what_is_seldom_read…`, `a_shared_head_is_copied_again…` | Rightly changed | An object no longer moves, and a third copy stays until its room is wanted. Both assert exact counts |
 | `a_full_disk_gives_up_its_spares…` | As strict | 300 objects and 60 extras meet room for 320, and nothing may be evicted |
 | `a_tenants_shared_heads_take_no_other_tenants_room` | Same check, **weaker** scene | It needs 250 copies to have been made, where it needed them to be held. `past_the_headroom_they_outlast_no_other_tenants_object` has a guard for the rule |
 | `full_disks_stay_full…` | Rightly changed | Extras could already pass a quota by an eighth. This load had made none. Both bounds are checked |
 | The deleted stories of spares at the first level, and of a node's unread copies | Their scenes are gone, but for one | No story now shows what becomes of the unlogged spares of 0.5.0, in a cluster that began with 0.4.0 |
-| Simulator: `a_shared_head_is_copied…` | **Weaker** | It counts runs that found a head and logged any extra, which need not be that head's. The stories in `racks` check the copy and its rack |
-| Oracle: a follower of an evicted block | **Wider**, with cause | It now excuses whatever the log has pinned, since a save pins the blocks before a pinned one. It takes the log's word for that, so a needless pin would excuse its block. The pins' oracle asks for no cause of a pin |
+| Simulator: `a_shared_head_is_copied…` | **Weaker.** Tightened [below](#after-key-spaces-renewals-and-several-addresses) | It counted runs that found a head and logged any extra, which need not be that head's. The stories in `racks` check the copy and its rack |
+| Oracle: a follower of an evicted block | **Wider**, with cause. Narrowed [below](#after-key-spaces-renewals-and-several-addresses) | It excuses whatever the log has pinned, since a save pins the blocks before a pinned one. It took the log's word for that, so a needless pin would excuse its block |
 | Oracle: a streaming load is one call | Rightly changed | It applies only to streams, for one second, and not after the client's own remove. `HeldStreams` shows that it can fail |
 | Simulator: steps, peers, and writes in parts | Stricter | They add a late round, chunks from another range, and parts. No seed or count was lowered |
 | Recorder: `needless declined` | **Wider**, with cause | A tenant that may evict is excused if the decline says that the block before is gone. The checker does not verify that. The simulator's steps do |
 | Recorder in CI | New | `--busy-machine` also allows needless declines and `UNAVAILABLE` in calm. So that stage checks safety, and not availability |
 | Recorder: groups, and the planted keep | Rightly changed | `CLEARED` counts as a remove and `UNLISTED` does not, and the self-test covers both. The new excuses apply only to the load of groups |
-| `released_keys.txt` | Rightly recorded, with a gap | The digests of a key and a chain are unchanged. vLLM's parts have new keys, so old and new layouts can't meet. By reading, SGLang's change only for pools that are split by head. The changelog names both. **The test does not read `vllm/tier/`,** so the tier's keys can change unnoticed |
+| `released_keys.txt` | Rightly recorded | The digests of a key and a chain are unchanged. vLLM's parts have new keys, so old and new layouts can't meet. By reading, SGLang's change only for pools that are split by head. The changelog names both. The test did not read `vllm/tier/`, and now does |
 | vLLM's counts, times `PARTS` | As strict | They are still exact. The model of the fault tests keeps its objects' size |
 | vLLM's conversation in one rack | **Weaker** | A block that was put in the wrong rack passes if its extra is in the right one. It would also fail if every block had an extra in one other rack. Turning extras off would restore it |
 | vLLM's two ranks, lookups of a prefix, and fleet | As strict or stricter | The old scene needs `share_across_tp=False`. One lookup is allowed where 21 were |
@@ -119,3 +119,30 @@ CI checks this in the simulator's 240 seeds with extras, and has no such scripte
 | The RAM cache's folder, the mock peer, `next_release`, rigs and renames | As strict | Their assertions are unchanged |
 
 **One unchanged test failed once in 30 runs.** In `a_group_in_which_a_voter_was_replaced_opens_whole`, the first get after `resume` did not give its value. The test can't tell a miss from `UNAVAILABLE`, and the cause was not traced.
+
+## After key spaces, renewals and several addresses
+
+Model-written, by a third reviewer who wrote none of the changes. It covers every existing test, oracle and checker that was changed or deleted from 2b41c8b5 to 3fdc733d. **All were only read.**
+None hides a wrong answer or a loss. No test was deleted, and no seed or count of seeds was lowered.
+
+| Check that was called weaker above | Verdict | Why |
+|---|---|---|
+| `hot::an_object_that_saturates_its_node…` | Restored | Its object is under the 64 KiB that earn an extra by being read. A second one is read too, and must get none |
+| The successor's extras, in `slow_link` | Restored | The successor must now drop exactly 13 of 20 extras, and no original |
+| Simulator: `a_shared_head_is_copied…` | Tighter, and still **weaker** than at first | The extra must now be the head's. But relief can make that one too, and its rack is not checked |
+| Oracle: the cause of a pin | Tighter, and **loose** | A pin needs a protected block somewhere behind it. But neighbours in any call count as a chain, even in a get or a remove, and most plans' keys are consecutive numbers. So nearly every key below a protected one has a cause. No guard shows that the check can fail |
+
+| Test | Verdict | Why |
+|---|---|---|
+| `a_frozen_group_is_awaited_once…`, `a_group_that_stays_slow…` | **Weaker** in time, by the design | The first wait is 300 ms, where it was 50, and each wait is still bounded as closely. The slow group now takes 400 ms. One that always takes 80, as it did, is now awaited by every choice that is not settled, and no story has that scene |
+| `a_few_keys_give_the_choice…` | Rightly changed | It is still exact, among the groups that have answered. Each case has a fresh client, and `conversations` covers one with a memory by counting lost turns |
+| `a_conversations_next_turn…` | **Weaker**, by the design | A client's first choice may ask twice. A probe may have 54 keys, where it had exactly 52. The choice is still exact |
+| `a_primary_whose_own_link…` | Slightly **weaker** | It lost its one negative check, with the function that it called. No test shows `could_elect_another` to be false. A needless step down would cost time, and no data |
+| `the_share_follows_what_the_space_would_hit` | Rightly changed | The rule changed, and both sides of it are asserted |
+| The story of a prompt's extras, in e0e51808 | Same check, **weaker** scene | It needs 200 extras to be left and 100 replaced, where it needed 250 left of 600 made. The bound on gaps is unchanged |
+| Recorder: `needless declined` | **Wider** with cause, and narrower too | A decline is excused if a remove may have been the last call on its parent. Only the first declined block's note now counts. The self-test has one good record and two bad ones for that |
+| Oracle: purges and retired values | As strict | A tenant's purge is judged as before. A key space's goes by what each put was given, and not by ids |
+| Simulator: `walls` and `partial_faults` | Stricter | They gain three scenes with guards. Two more, for extras beside an idle tenant and for a crowd's announcements, were added and dropped again. So those two rules have no oracle |
+| `hit_rate.py`, and the test of retiring a group | Stricter | The first skips only key spaces with no workers, which were not listed before, and now checks bytes. The second also checks a rerun |
+| `test_released_keys` | Stricter | It gains the tier's two lines, and no other line changed |
+| The causes of misses, the page's columns, `far_bytes`, the longer greeting, and new fields in fixtures | As strict | Each expects the new field, and keeps its assertions |

@@ -34,7 +34,7 @@ These are the largest differences from the judge. Most scenes ran once, in one d
 **SGLang 1.0.2 did not share at all** between these servers, which had LoRA on ([B2670](bugs/b2670-sglang-with-lora-shared-only-at-equal-parallelism.md)). Its answers were right.
 After the fix both had one key space. Three ranks' state hit on one rank, within 0.00001. Planted state was loaded in each direction, and caught at 0.02.
 The base model and another adapter of the same name missed an adapter's state. Time ran out before that scene's control, and before SGLang's scenes of salts, weights, samples, aborts, preemption and a killed node.
-The sound hit from one rank to three was not seen either: the tester's `timeout` had ended the nodes, so nothing of that prompt was saved.
+The sound hit from one rank to three was not seen either: a time limit of the test's own had ended the nodes, so nothing of that prompt was saved.
 
 The C example built as C and as C++, against a debug library, and loaded 8 of 8 blocks. Python read the same bytes, and another tenant missed.
 Three bad addresses each gave a clear error. With the cluster down it loaded nothing, and ended after 10 s.
@@ -45,7 +45,7 @@ In bfloat16 [a hit across parallelism](sharing-by-head.md) was 0.17 from a cold 
 Wrong state does not shrink with the precision: the planted fault stays at 0.08 or more in vLLM. So the 0.17 is rounding, unless a fault lies only in the layout of 16-bit kernels, which this did not run.
 It also means that a check in bfloat16 could miss a fault as large as the planted one.
 
-## Not reached, and the tester's mistakes
+## What was not reached, and mistakes in the method
 
 The machine's load average was 120 to 210. `inherit`, the router's question across tenants, vLLM 0.36, and a node that dies in the middle of a tier's load were not run.
 
