@@ -60,3 +60,23 @@ So the machines mostly wait, and sending costs three to four times what computin
 
 Since that run, objects that are read get extra copies, a slow primary gives up its role, and clients dial a dead master once. Do those remove the unavailable keys of a wave and the collapse under a slow primary?
 The same 78 machines are the smallest cluster that can say, for the reasons above.
+
+The wide build of a commit from before [the tracing of a fault's losses](tracing-a-faults-losses.md) ran the twelve steps with extra copies, and then with `--extra-copies 0` on the same machines. That cost 82 core-hours.
+No byte was wrong, and both runs read back all of their 9.4 million keys.
+
+| Gets on time, in percent | With extras | Without |
+|---|---|---|
+| No fault | **97.9**, **96.2**, **98.1** | 99.6, **99.2**, **99.2** |
+| A frozen primary | 99.3, **93.4**, **96.3** | **95.7**, 99.3, **98.2** |
+| A killed primary, and half of the nodes restarting at once | **89.3**, **85.0**, **85.0** | **93.2**, 97.5, **95.1** |
+| The same, spread over 5 s | **90.1**, **94.9**, **94.0** | **95.0**, 97.6, **92.9** |
+| The median lookup, load and save, in ms | 12.5, 30, 57 | 7.3, 22, 40 |
+
+**The guess was wrong: extras made it worse.** These loads choose evenly among 7.5 million objects, so nearly every object that is read wants a copy, and few are read again.
+The primary may order 5,000 a second, which is half as much again as its puts, and it twice named itself saturated. The hosts also took more of the masters in that run, 4 to 25% at the median against 1 to 8%, so not all of the gap need be the extras'.
+
+The collapse under a slow primary did not recur. One primary handed over, and the worst quiet second was 90%.
+
+## The third question
+
+Disks that are in no trouble now get an eighth of that rate. Does that end the cost?
