@@ -80,3 +80,20 @@ The collapse under a slow primary did not recur. One primary handed over, and th
 ## The third question
 
 Disks that are in no trouble now get an eighth of that rate. Does that end the cost?
+
+**It does.** One more run, on other machines of the same sizes, also had the fixes of that tracing, so the gain is not the lower rate's alone. It cost 49 core-hours. No byte was wrong, and all 9,364,364 keys were read back.
+
+| Through | On time | Late | Unavailable | Target |
+|---|---|---|---|---|
+| No fault | **99.2**, **99.1**, 99.5 | 0.8, 0.9, 0.5 | 0 | 99.5, or the rig is too small |
+| A frozen primary | 99.4, **97.9**, 99.8 | 0.6, 1.9, 0.2 | 0, 0.1, 0 | 99 |
+| A killed primary, and half of the nodes restarting at once | **94.8**, 97.1, 97.3 | 2.9, 1.8, 1.2 | 2.3, 1.1, 1.4 | 97 |
+| The same, spread over 5 s | **96.6**, **96.6**, **95.6** | 2.1, 1.9, 3.2 | 1.3, 1.5, 1.2 | 97 |
+
+The median load took 22 ms, as it did without extras. The hosts took 4 to 26% of the masters at the median, which is as much as in the run that did badly, and no master was saturated.
+
+### What stands in the way
+
+- **The rig loses 0.5 to 0.9 points with no fault,** which is most of what a freeze may cost. A tenth of the machines lose a fifth or more of their CPU to their hosts. The freeze that missed had the most stolen from its masters.
+- **A wave leaves 1.1 to 2.3% of gets unavailable.** Their only copy is on a node that is away for 0.1 to 0.5 s. Extras can't hide that under even reads of a whole cache, since they cover a fifth of it at most. Two copies would.
+- **Another 1.2 to 3.2% are late,** while each client machine makes about 1,000 TLS dials a second. Sharing one set of connections among a machine's workers would cut those, and was not built.
