@@ -40,6 +40,8 @@ use crate::{
 const LOOKS_PER_ROUND: usize = 8192;
 /// 5,000 a second. Each costs the primary about as much as a put.
 const TRIES_PER_ROUND: usize = 256;
+/// Those that a disk in no trouble may use: 640 a second. All of them made a busy group's loads late (journal/slice-of-the-fleet.md).
+const ROUTINE_TRIES: usize = 32;
 /// Bounds the primary's memory.
 const MOST_UNDER_WAY: usize = 16_384;
 /// Each snapshot and increment lists them, in 48 bytes each.
@@ -205,10 +207,16 @@ impl Extras {
         self.most_bytes = [false, true].map(|with_lent| bytes(with_lent).sum::<u64>() / 100 * u64::from(percent));
     }
 
+    fn has_tries(&self, disk: NamespaceNumber) -> bool {
+        self.tries_left > if self.covered.contains_key(&disk) { 0 } else { TRIES_PER_ROUND - ROUTINE_TRIES }
+    }
+
     /// Disks take turns, since the tries of a round may not reach them all.
     fn next_due(&mut self) -> Option<NamespaceNumber> {
         let after = NamespaceNumber(self.last_served.map_or(0, |it| it.0 + 1));
-        self.last_served = Some(*self.due.range(after..).next().or(self.due.first())?);
+        let next = self.due.range(after..).next().or(self.due.first()).filter(|&&disk| self.has_tries(disk));
+        let covered = || self.covered.keys().find(|&&disk| self.due.contains(&disk) && self.has_tries(disk));
+        self.last_served = Some(*next.or_else(covered)?);
         self.last_served.inspect(|disk| _ = self.due.remove(disk))
     }
 }
@@ -220,9 +228,7 @@ impl Copies {
     }
 
     pub(super) fn start_extras(&mut self, cx: &mut Context, parts: &mut Parts) {
-        while self.extras.tries_left > 0
-            && let Some(disk) = self.extras.next_due()
-        {
+        while let Some(disk) = self.extras.next_due() {
             let Some(mut candidates) = self.extras.candidates.remove(&disk) else { continue };
             self.start_extras_of(cx, parts, disk, &mut candidates);
             self.extras.candidates.insert(disk, candidates);
@@ -237,7 +243,7 @@ impl Copies {
         let places = if is_covered { COVERED_AT_ONCE } else { has_time.into() };
         let worth = |cx: &Context, name| cx.catalog.copies(name).next().map_or(0.0, |it| cx.ranking.view.worth(it));
         while self.jobs.count(Queue::Extras(disk)) < places
-            && self.extras.tries_left > 0
+            && self.extras.has_tries(disk)
             && let Some(best) = list.take_best(cx.now, is_covered, |name| worth(cx, name))
         {
             self.extras.tries_left -= 1;
