@@ -91,6 +91,7 @@ Disks that are in no trouble now get an eighth of that rate. Does that end the c
 | The same, spread over 5 s | **96.6**, **96.6**, **95.6** | 2.1, 1.9, 3.2 | 1.3, 1.5, 1.2 | 97 |
 
 The median load took 22 ms, as it did without extras. The hosts took 4 to 26% of the masters at the median, which is as much as in the run that did badly, and no master was saturated.
+A burst of 4,096 at the full rate was allowed afterwards, since a small cluster otherwise took longer to cover what it had just read. The slice would use that up in its first second.
 
 ### What stands in the way
 

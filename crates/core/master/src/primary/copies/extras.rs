@@ -40,8 +40,9 @@ use crate::{
 const LOOKS_PER_ROUND: usize = 8192;
 /// 5,000 a second. Each costs the primary about as much as a put.
 const TRIES_PER_ROUND: usize = 256;
-/// Those that a disk in no trouble may use: 640 a second. All of them made a busy group's loads late (journal/slice-of-the-fleet.md).
-const ROUTINE_TRIES: usize = 32;
+/// Past a burst, disks in no trouble get 640 a second. All of the tries made a busy group's loads late (journal/slice-of-the-fleet.md).
+const ROUTINE_TRIES_PER_ROUND: usize = 32;
+const ROUTINE_BURST: usize = 4096;
 /// Bounds the primary's memory.
 const MOST_UNDER_WAY: usize = 16_384;
 /// Each snapshot and increment lists them, in 48 bytes each.
@@ -76,6 +77,8 @@ pub(in crate::primary) struct Extras {
     drained: BTreeSet<Name>,
     looks_left: usize,
     tries_left: usize,
+    /// How much of the [`ROUTINE_BURST`] is used.
+    routine_tries: usize,
     /// The bytes of extras that may still be dropped. Below zero, reads earn no new ones.
     replaceable: i64,
     /// The most bytes of extras on the nodes, and with the lent disks.
@@ -180,6 +183,7 @@ impl Extras {
 
     pub(super) fn review(&mut self, cx: &Context, parts: &mut Parts) {
         (self.looks_left, self.tries_left) = (LOOKS_PER_ROUND, TRIES_PER_ROUND);
+        self.routine_tries = self.routine_tries.saturating_sub(ROUTINE_TRIES_PER_ROUND);
         for fork in mem::take(&mut self.forks) {
             let head = Vec::from_iter(head_ending_at(cx, fork).take(self.looks_left.min(LONGEST_HEAD)));
             self.looks_left -= head.len();
@@ -208,7 +212,7 @@ impl Extras {
     }
 
     fn has_tries(&self, disk: NamespaceNumber) -> bool {
-        self.tries_left > if self.covered.contains_key(&disk) { 0 } else { TRIES_PER_ROUND - ROUTINE_TRIES }
+        self.tries_left > 0 && (self.routine_tries < ROUTINE_BURST || self.covered.contains_key(&disk))
     }
 
     /// Disks take turns, since the tries of a round may not reach them all.
@@ -247,6 +251,7 @@ impl Copies {
             && let Some(best) = list.take_best(cx.now, is_covered, |name| worth(cx, name))
         {
             self.extras.tries_left -= 1;
+            self.extras.routine_tries += usize::from(!is_covered);
             let (name, batch) = (cx.catalog.object_name(best.name), REPLACED_AT_ONCE.min(1 + list.len()));
             let is_popular = cx.catalog.copies(name).next().is_some_and(|it| cx.ranking.view.is_popular(it));
             let reason = if is_covered { Reason::Cover { disk, is_popular } } else { Reason::Read(disk) };
