@@ -106,3 +106,36 @@ fn a_drive_that_is_not_mounted_is_not_formatted_and_stops_no_other() {
     eventually("the problem to end", || problems().is_empty());
     assert_eq!(serving(&cluster, &file).id, id);
 }
+
+/// B2700.
+#[test]
+fn a_mistyped_path_closes_no_disk_that_holds_objects_and_makes_no_file() {
+    let (mut cluster, folder) = (Cluster::plan(spec(1, 1)).unwrap(), TempDir::new().unwrap());
+    let path = |name: &str| folder.path().join(name).display().to_string();
+    let disk = path("kv.disk");
+    list(&mut cluster, &[&disk]);
+    cluster.start_all().unwrap();
+    cluster.wait_ready().unwrap();
+    let config = Config::from_list(cluster.masters_flag().parse().unwrap(), "acme");
+    let client = Client::new(Config { timeout: PATIENCE, ..config }).unwrap();
+    assert_eq!(client.put("key", b"value").unwrap().status, Status::Saved);
+    let first = serving(&cluster, &disk);
+
+    for (before, slip) in ["kv.dsk", "kv.disk=32MiBB", "absent/kv.disk"].into_iter().enumerate() {
+        list(&mut cluster, &[&path(slip)]);
+        let log = || cluster.nodes[0].log_tail(1000);
+        eventually("the list to be read", || log().matches("up the list of disks").count() > before);
+        assert_eq!(log().matches("can't take up").count(), before + 1, "{slip}");
+        assert_eq!(client.get("key").unwrap().as_deref(), Some(&b"value"[..]));
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+    }
+    assert_eq!(serving(&cluster, &disk).generation, first.generation);
+
+    // A node's only drive can be replaced in no other way, since a list is never empty.
+    assert_eq!(client.remove("key").unwrap().status, Status::Removed);
+    eventually("the empty disk to be replaced", || {
+        list(&mut cluster, &[&path("new.disk")]);
+        Path::new(&path("new.disk")).exists()
+    });
+    assert_ne!(serving(&cluster, &path("new.disk")).id, first.id);
+}

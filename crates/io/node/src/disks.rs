@@ -190,6 +190,7 @@ impl Node {
 
     /// Closes the disks that are no longer listed, and opens those that are new or were refused. The others go on as they are.
     pub fn set_disks(&self, disks: Vec<DiskConfig>) -> Result<(), Error> {
+        self.check_for_slip(&disks)?;
         let (stage, mut fates) = (self.stage.lock().unwrap(), self.fates.lock().unwrap());
         for (place, fate) in fates.iter_mut().enumerate() {
             let is_listed = disks.iter().any(|disk| disk.path == fate.disk.path);
@@ -218,6 +219,18 @@ impl Node {
         let opener = Opener { config: Config { disks, ..self.opener.config.clone() }, ..self.opener.clone() };
         self.settle_later(attempts.clone(), opener.begin(attempts)?)?;
         outcome
+    }
+
+    /// A mistyped path reads as one disk that goes and another that comes. Following it would hide the first one's objects.
+    fn check_for_slip(&self, disks: &[DiskConfig]) -> Result<(), Error> {
+        let in_use = |it: &DiskStatus| it.objects > 0 && matches!(it.state, DiskState::Open | DiskState::Mounting);
+        let left_out = self.disks().into_iter().filter(in_use).find(|it| disks.iter().all(|disk| disk.path != it.path));
+        let fates = self.fates.lock().unwrap();
+        let is_new = |disk: &&DiskConfig| !fates.iter().any(|it| it.wanted.is_some() && it.disk.path == disk.path);
+        match (left_out, disks.iter().find(is_new)) {
+            (Some(old), Some(new)) => Err(Error::LikelySlip { old: old.path, new: new.path.clone() }),
+            _ => Ok(()),
+        }
     }
 
     fn settle_later(&self, attempts: Attempts, outcomes: Receiver<Opened>) -> Result<(), Error> {

@@ -12,6 +12,11 @@ pub enum Error {
     Net(#[from] kvkeep_net::Error),
     #[error("listening on {0} needs an address to advertise, by which clients can reach this machine")]
     NeedsAdvertise(String),
+    #[error(
+        "nothing was changed, since the list names {new:?} and leaves out {old:?}, which holds objects. If that is no slip, \
+         drain the old disk first, or reload once for each of the two changes"
+    )]
+    LikelySlip { old: PathBuf, new: PathBuf },
     #[error("can't start the node: {0}")]
     Io(#[from] io::Error),
 }
