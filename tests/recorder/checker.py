@@ -9,7 +9,7 @@ import json
 import math
 import os
 
-from values import PIECE, family, is_piece_of, tenant_of
+from values import PIECE, family, group_of, is_piece_of, tenant_of
 
 INF = math.inf
 #: `kind` is put, save, remove, purge, or a read. `second` is when the read of a held location began.
@@ -202,6 +202,7 @@ class World:
         )
         self.wiped, self.wrecked = meets(facts["wipes"]), meets(facts["wrecks"])
         self.purges = [Op("purge", "operator", start, end, status) for start, end, status in facts["purges"]]
+        self.retirements = {int(group): it for group, it in facts.get("retirements", {}).items()}
         self.left, self.forgot = meets(facts["leaves"]), meets(facts["forgets"])
         self.near_pin_limit = collections.defaultdict(lambda: meets([]))
         for name in facts["shape"].get("shares", ()):
@@ -209,6 +210,17 @@ class World:
             self.near_pin_limit[name] = meets(
                 (poll["start"] - 5, poll["end"] + 5) for poll, it in polls if it["pinned"] > 0.9 * it["keep_limit"]
             )
+
+    def purges_of(self, name):
+        """No purge need reach a retired group. Its successor is empty, as if every tenant had been purged there."""
+        purges = self.purges * (tenant_of(name) == "other")
+        if not (it := self.retirements.get(group_of(name))):
+            return purges
+        missed = lambda op: op.end > it["began"] and op.start < it["succeeded"]
+        return [op for op in purges if not missed(op)] + [
+            *(op._replace(status="UNAVAILABLE") for op in purges if missed(op)),
+            Op("purge", "successor", *it["stopped"], "REMOVED"),
+        ]
 
     def may_evict(self, tenant):
         if self.mode == "shares":
@@ -239,7 +251,7 @@ def check_key(name, ops, world, checked):
         for op in attempts
         if (op.status not in REFUSED or op.keep and op.status == "DECLINED") and (it.copies < 8 or op.status == "SAVED")
     }
-    removes = [op for op in ops if op.kind == "remove"] + world.purges * (tenant == "other")
+    removes = [op for op in ops if op.kind == "remove"] + world.purges_of(name)
     hits = []
     for op in ops:
         if op.kind in BODIES:

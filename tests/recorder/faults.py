@@ -97,6 +97,18 @@ class Faults:
             it.signal(signal.SIGCONT),
         )
 
+    def starve(self):
+        """It runs for a tenth of the time, and for long enough that the health rules act. Not in any mode's own schedule."""
+        it, end = self.take(), now() + 12
+        period = 0.2 if it.role == "master" else 0.5
+        while now() < end:
+            it.signal(signal.SIGSTOP), time.sleep(period * 0.9), it.signal(signal.SIGCONT), time.sleep(period * 0.1)
+
+    def stop(self):
+        """A node with `--announce-stop` in `node_args` has its hot objects copied first. Not in any mode's own schedule."""
+        it = self.take()
+        it.kill(how=signal.SIGTERM), self.pause(), it.start()
+
     def together(self, actors, meanwhile=lambda: None):
         actors = [self.take(it) for it in self.rig.actors if it in actors]
         for it in actors:
@@ -341,6 +353,17 @@ class Faults:
     def from_clients(self):
         it = self.choose()
         self.partition([pair for other in self.rig.clients for pair in ((it, other), (other, it))])
+
+    def unreachable(self):
+        """As from_clients, for long enough that lookups hide a node. Not in any mode's own schedule."""
+        it = self.choose()
+        heal = self.rig.block([pair for other in self.rig.clients for pair in ((it, other), (other, it))])
+        time.sleep(12), heal()
+
+    def cut_card(self):
+        """One of a machine's two `cards` loses its link. Not in any mode's own schedule."""
+        link = self.rng.choice(self.choose().links)
+        sh("ip", "link", "set", "dev", link, "down"), time.sleep(6), sh("ip", "link", "set", "dev", link, "up")
 
     def from_nodes(self):
         it = self.choose()

@@ -6,9 +6,11 @@ import time
 
 from calls import (
     PATIENT,
+    begin_put,
     cfg,
     clients,
     counter,
+    end_change,
     get,
     hold,
     load,
@@ -98,7 +100,13 @@ def turn(names, timeout, saved=0, **options):
         min(loaded, len(names) if choice.held is None else choice.held),
         [in_group(it, group) for it in names],
     )
-    statuses = put(names[first:], timeout, names[:first], **options) if names[first:] else []
+    if options and names[first:]:  # the target must pass a keep to the source's group
+        call, bodies, options = begin_put(names[first:], timeout, "save", False, head=names[:first], **options)
+        statuses = choice.target.save_prefix([key_of(it, False) for it in names], bodies, **options)
+        end_change(call, statuses, kvkeep.last_cause(), bodies)
+        write("count", "keeps through another group", choice.target.group != group)
+    else:
+        statuses = put(names[first:], timeout, names[:first]) if names[first:] else []
     return group if {it.name for it in statuses} <= {"SAVED", "EXISTS"} else None
 
 
@@ -108,7 +116,7 @@ def shared_prompts(rng, state):
     if rng.random() < 0.1:
         remove(names[rng.randrange(len(names)) :][: rng.choice([1, 7])], timeout_of(rng, state))
     else:
-        turn(names, timeout_of(rng, state), **({"keep": 2} if rng.random() < 0.05 else {}))
+        turn(names, timeout_of(rng, state), **({"keep": 2} if rng.random() < 0.15 else {}))
     time.sleep(cfg["pace"] * rng.random() * 2)
 
 
@@ -124,9 +132,14 @@ def conversations(rng, state):
 
 
 def follows_its_file(_, state):
-    with open(cfg["masters"]) as file:
-        live = [number for number, line in enumerate(file) if not line.startswith("retired")]
-    state["behind"] = 0 if listed() == live else state.get("behind", 0) + 1
+    """Its groups are soon those of the last whole file, and one leaves them only by being retired."""
+    groups = listed()
+    with open(cfg["masters"] + ".whole") as file:
+        lines = list(file)
+    live = [number for number, line in enumerate(lines) if not line.startswith(("retired", "pending"))]
+    if dropped := set(state.get("groups", ())) - set(groups) - {cfg["retires"]}:
+        trouble("cluster file", f"it has dropped the groups {dropped}")
+    state["groups"], state["behind"] = groups, 0 if groups == live else state.get("behind", 0) + 1
     if state["behind"] == 50:
         trouble("cluster file", f"its groups are {listed()}, and its file has long had {live}")
     time.sleep(0.2)

@@ -9,7 +9,8 @@ Needs `kvkeep` on PATH, `import kvkeep`, numpy, root, and unshare, nsenter, ip, 
 process namespaces of its own, on about 5 cores and in 3 GB of --dir. Exits 1 on a violation, and 2 if it could not run.
 
 --only names faults of faults.py, each with the role that it hits. Some are in no schedule: "lose_witnesses",
-"clone node", "clone_frozen node" and "rotate".
+"clone node", "clone_frozen node", "rotate", "starve node", "starve master", "unreachable node", "stop node" and
+"cut_card any". The last needs --set '{"cards": 2}', with which no other fault of the network works.
 
 The seed also draws the shape, which --set overrides: `racks` and `nodes`, `lease`, `crowded` (clients go through standbys),
 `one_primary` (no fault hits a master), `record_limit`, `uneven` (disks of two sizes), `wrecks` (disks are lost) and
@@ -152,6 +153,7 @@ def shape_of(args):
         )
     if args.mode == "full":
         shape |= dict(disk_size=48 * MIB, node_args=rng.choice(["", "--write-budget 20000"]))
+    shape |= dict(cards=1)
     shape |= dict(uneven=False, seconds=args.seconds, lent_by=["keep", "keep+"], wrecks=args.mode == "wreck")
     if args.mode == "shares":
         percents = dict(still=8, keep=8, plain=22, churn=24, hold=20, other=18)

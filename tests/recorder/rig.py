@@ -25,7 +25,7 @@ class Actor:
         rig.actors.append(self)
         number = len(rig.actors) + 1
         self.ip, self.data = f"10.77.0.{number}", f"{rig.data}/{name}"
-        self.address = f"{self.ip}:7100"
+        self.address = f"{name}.invalid:7100" if rig.shape["cards"] > 1 else f"{self.ip}:7100"
         self.holder = subprocess.Popen(
             ["unshare", "-n", "-u", "sh", "-c", f"hostname {name}; echo; exec cat"],
             stdin=subprocess.PIPE,
@@ -33,14 +33,15 @@ class Actor:
         )
         self.holder.stdout.readline()
         self.enter = ["nsenter", "-t", str(self.holder.pid), "-n", "-u"]
-        sh("ip", "link", "add", "name", f"v{number}", "type", "veth", "peer", "name", "eth0", "netns", self.holder.pid)
-        sh("ip", "link", "set", "dev", f"v{number}", "master", "br0", "up")
-        sh(
-            *self.enter,
-            "sh",
-            "-c",
-            f"ip link set dev lo up; ip addr add {self.ip}/24 dev eth0; ip link set dev eth0 up",
-        )
+        sh(*self.enter, "ip", "link", "set", "dev", "lo", "up")
+        self.links = [f"v{number}c{card}" for card in range(rig.shape["cards"])]
+        for card, link in enumerate(self.links):
+            ip, device = f"10.77.{card}.{number}", f"eth{card}"
+            sh("ip", "link", "add", "name", link, "type", "veth", "peer", "name", device, "netns", self.holder.pid)
+            sh("ip", "link", "set", "dev", link, "master", f"br{card}", "up")
+            sh(*self.enter, "sh", "-c", f"ip addr add {ip}/24 dev {device}; ip link set dev {device} up")
+            with open(f"{rig.data}/hosts", "a") as hosts:
+                print(ip, f"{name}.invalid", file=hosts)
 
     def start(self):
         with open(f"{self.rig.dir}/{self.name}.log", "a") as log:
@@ -99,11 +100,10 @@ class Rig:
 
     def build(self):
         shape, self.credentials = self.shape, f"{self.data}/credentials"
-        sh(
-            "sh",
-            "-c",
-            "ip link set dev lo up; ip link add name br0 type bridge; ip addr add 10.77.0.1/24 dev br0; ip link set dev br0 up",
-        )
+        sh("ip", "link", "set", "dev", "lo", "up")
+        for card in range(shape["cards"]):
+            sh("ip", "link", "add", "name", f"br{card}", "up", "type", "bridge")
+            sh("ip", "addr", "add", f"10.77.{card}.1/24", "dev", f"br{card}")
         sh(
             "kvkeep",
             "credentials",
@@ -118,8 +118,12 @@ class Rig:
         self.lenders = [Actor(self, f"l{at}", "lender") for at in range(shape["lenders"])]
         self.clients, self.addresses = self.workers + self.lenders, ",".join(it.address for it in self.masters)
         self.cluster_file = f"{self.data}/cluster"
+        if shape["cards"] > 1:  # the run has a mount namespace of its own
+            os.environ["RESOLV_MULTI"] = "on"
+            sh("mount", "--bind", f"{self.data}/hosts", "/etc/hosts")
         common = lambda it: [
             "--listen",
+            *(["0.0.0.0:7100", "--advertise"] if shape["cards"] > 1 else []),
             it.address,
             "--masters",
             self.addresses if it.role == "master" else self.cluster_file,

@@ -307,6 +307,17 @@ def doctor(record, facts):
             )
             for name in further
         )
+        # Each of these says that something emptied a group earlier than it did, so its values would have outlived that.
+        middle = sum(facts["calm"][-1]) / 2
+        purged = facts | dict(purges=[(middle, middle, "REMOVED")])
+        caught["a purge that missed a group"] = any(
+            "stale" in rules(name, ops, purged) for name, ops in record.keys.items() if name.startswith("other@")
+        )
+        for group, it in facts["retirements"].items():
+            early = facts | dict(retirements={group: it | dict(stopped=[it["began"] - 3] * 2)})
+            caught["a successor with old values"] = any(
+                "stale" in rules(name, record.keys[name], early) for name in further
+            )
     for name, ops in record.keys.items():
         looks = (
             b

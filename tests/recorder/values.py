@@ -90,6 +90,10 @@ def in_group(name, group):
     return name.replace(tenant_of(name), f"{tenant_of(name)}@{group}", 1) if group else name
 
 
+def group_of(name):
+    return int(name.split("/")[0].rstrip("+").partition("@")[2] or 0)
+
+
 def make_pools(path):
     rng = np.random.default_rng(0)
     noise = np.frombuffer(rng.bytes(POOL_BYTES), np.uint8)
