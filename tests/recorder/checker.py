@@ -553,6 +553,11 @@ def may_be_removed(ops, during):
     return any(it.kind == "remove" and it.start < during.end and it.end > stored for it in ops)
 
 
+def may_have_expired(name, ops, during):
+    stored = max((it.start for it in ops if it.status == "SAVED" and it.end < during.start), default=INF)
+    return bool(family(name).ttl) and stored + family(name).ttl < during.end
+
+
 def check_calls(record, world, checked):
     """Yields (rule, name, op, evidence) for the rules that are about one call."""
     facts, mode = world.facts, world.mode
@@ -603,7 +608,9 @@ def check_calls(record, world, checked):
             checked["needless declined"] += 1
             first = next((it for it in ops if it.status == "DECLINED"), op)
             is_cut = "block before it" in str(first.note) and (
-                world.may_evict(tenant_of(names[0])) or may_be_removed(record.keys.get(first.parent, ()), first)
+                world.may_evict(tenant_of(names[0]))
+                or may_be_removed(record.keys.get(first.parent, ()), first)
+                or may_have_expired(names[0], record.keys.get(first.parent, ()), first)
             )
             if "DECLINED" in statuses and not is_cut and "/greedy" not in names[0]:  # B760
                 yield "needless declined", names[0], ops[statuses.index("DECLINED")], statuses
@@ -750,7 +757,7 @@ def check_polls(world, checked):
 
 
 def check_racks(record, world, checked):
-    """With one rack away, a prompt that one worker saved while all was calm is all there, or all away."""
+    """A prompt that one worker saved while all was calm lies whole in one rack. Others may have extra copies of its blocks."""
     calm, prompts = world.facts["calm"], collections.defaultdict(list)
     for name, ops in record.keys.items():
         if "/solo/" in name:
@@ -765,10 +772,10 @@ def check_racks(record, world, checked):
             and all(op.status == "SAVED" for op in saves)
             and any(a < start and end < b for a, b in calm)
         ):
-            for who in {op.who for op in ops if op.who.startswith("rack")}:
-                checked["one rack"] += 1
-                if {"HIT", "UNAVAILABLE"} <= {op.status for op in ops if op.who == who}:
-                    yield "one rack", start, f"{stem} is partly there for {who}"
+            racks = {op.who for op in ops if op.who.startswith("rack")}
+            checked["one rack"] += bool(racks)
+            if racks and not any(all(op.status == "HIT" for op in ops if op.who == who) for who in racks):
+                yield "one rack", start, f"no rack has all of {stem}"
 
 
 def check_choices(record, world, checked):

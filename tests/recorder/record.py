@@ -451,10 +451,15 @@ def record(rig, args):
                 )
             )
             [it.kill() for it in group], sweep(rig, f"without {label}", several)
-            rig.shape["racks"] and sweep(rig, f"rack {label}", [name for name in names if "/solo/" in name])
             [it.start() for it in group]
             time.sleep(0.3), rig.wait(rig.is_healthy, 30)
             fault["end"] = now()
+        for label in sorted({it.rack for it in rig.nodes if it.rack and rig.shape["mode"] in ("strict", "calm")}):
+            others = [it for it in rig.nodes + rig.lenders if it.rack != label]
+            fault = dict(kind="kill", role="node", start=now(), alone=False, victims=[it.name for it in others])
+            [it.kill() for it in others], sweep(rig, f"rack {label}", [name for name in names if "/solo/" in name])
+            [it.start() for it in others], time.sleep(0.3), rig.wait(rig.is_healthy, 30)
+            rig.facts["faults"].append(fault | dict(end=now()))
         if (done := rig.cli("check")).returncode:
             rig.problem("check", done.stdout + done.stderr)
         refill(rig)
