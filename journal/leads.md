@@ -32,5 +32,6 @@ The last checks of 4b646b59 were two runs of the recorder, with 1.5 million answ
 
 | Check | Lead |
 |---|---|
-| `record.py --mode strict --seed 2402` | One object of 3,317 had both of its copies in one rack, after 18 s of calm. It may be an extra copy that was made while other racks were away. It is not traced |
+| `record.py --mode strict --seed 2402` | One object of 3,317 had both of its copies in one rack, after 18 s of calm. It may be an extra copy, which `admit_extra` may put in the same rack. It did not recur in [four more runs](trying-groups-and-ill-machines.md) |
 | `a_group_in_which_a_voter_was_replaced_opens_whole` | It failed once in 30 runs on a busy machine, at the first get after `resume`. The test can't tell a miss from `UNAVAILABLE` |
+| A starved primary | In two trials of three it kept its role for the whole 12 s, [each time soon after another handover](trying-groups-and-ill-machines.md#ill-machines) |

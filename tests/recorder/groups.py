@@ -12,7 +12,6 @@ import os
 import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
@@ -23,6 +22,7 @@ from pathlib import Path
 import checker
 import selftest
 import values
+from loopback import free_address
 from record import names_saved
 from rig import HERE, Rig, now, sh
 
@@ -31,11 +31,6 @@ from kvkeep._local_cluster import KVKEEP, LocalCluster
 GROUPS, RETIRED, MIB = 4, 2, 1 << 20
 #: How many lines each worker's file begins with. The last lends a disk to group 1.
 FIRST_LINES = [1, 1, 2, 2, 2]
-
-
-def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 def lines_of(path):
