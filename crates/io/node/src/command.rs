@@ -12,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use kvkeep_net::{Endpoint, Role, SecurityArgs};
 use kvkeep_protocol::{Address, GroupList, MAX_GROUPS, limits::HEARTBEAT, parse_rack};
 use kvkeep_units::{parse_duration, parse_rate, parse_size};
@@ -30,7 +31,7 @@ pub type ReadAgain = fn() -> anyhow::Result<Args>;
 pub struct Args {
     /// A disk file or block device to export. Repeat it for several. One that is missing or empty is formatted. With `=SIZE`,
     /// such as =2TB, it has a size of its own. A SIGHUP makes the node take up a new list from its settings file.
-    #[arg(long = "disk", value_name = "FILE[=SIZE]", required = true)]
+    #[arg(long = "disk", value_name = "FILE[=SIZE]", required = true, value_parser = PathBufValueParser::new().try_map(check_disk))]
     disks: Vec<PathBuf>,
     /// The size of each disk, such as 1GiB. A smaller one is grown [default for a block device: all of it]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -92,6 +93,17 @@ fn with_own_size(text: &Path) -> Option<DiskConfig> {
     let (path, size) =
         text.to_str()?.rsplit_once('=').filter(|(_, size)| size.trim_end().ends_with(char::is_alphabetic))?;
     Some(DiskConfig { path: path.trim_end().into(), size: Some(parse_size(size).ok()?) })
+}
+
+/// A size with a mistyped unit would pass for part of the name, and a stray file would be formatted.
+fn check_disk(path: PathBuf) -> Result<PathBuf, String> {
+    let end = path.to_str().and_then(|text| text.rsplit_once('=')).map_or("", |(_, end)| end.trim());
+    let number = end.trim_end_matches(char::is_alphabetic);
+    let has_unit = number != end && number.trim_end().ends_with(|it: char| it.is_ascii_digit());
+    match parse_size(end) {
+        Err(why) if has_unit && number.trim().parse::<f64>().is_ok() && !path.exists() => Err(why),
+        _ => Ok(path),
+    }
 }
 
 fn parse_label(text: &str) -> Result<String, &'static str> {
@@ -205,4 +217,16 @@ fn a_node_whose_disks_have_all_stopped_is_not_ready() {
     let stopped = DiskState::Stopped(kvkeep_node::Stopped::Superseded);
     assert!(is_ready(&[stopped, DiskState::Open]));
     assert!(!is_ready(&[stopped]) && !is_ready(&[DiskState::Open, DiskState::Mounting]));
+}
+
+/// B2700.
+#[test]
+fn a_mistyped_unit_is_no_part_of_a_files_name() {
+    for slip in ["/absent/kv=7TBB", "/absent/kv=3.5 TiBs"] {
+        assert!(check_disk(slip.into()).is_err(), "{slip}");
+    }
+    for sound in ["/absent/kv", "/absent/kv=7TB", "/absent/kv=1", "/absent/kv=1.disk", "/absent=1/kv", "/absent/kv=a1b"]
+    {
+        assert_eq!(check_disk(sound.into()), Ok(sound.into()));
+    }
 }
