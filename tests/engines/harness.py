@@ -158,6 +158,19 @@ class Cluster(LocalCluster):
             # Its threads run on until one of them gets a core and takes the signal.
             wait_for(lambda: _is_stopped(pid), "a process to stop")
 
+    @contextlib.contextmanager
+    def without_extra_copies(self):
+        """For a test of where saves go. `kvkeep up` has no such flag, so its masters are replaced."""
+        masters = [process for process in self.processes.values() if process["role"] == "master"]
+        for master in masters:
+            os.kill(master["pid"], signal.SIGKILL)
+        wait_for(lambda: not any(Path(f"/proc/{master['pid']}").exists() for master in masters), "the masters to end")
+        with contextlib.ExitStack() as stack:
+            for master in masters:
+                stack.callback(stack.enter_context(subprocess.Popen([*master["argv"], "--extra-copies=0"])).kill)
+            self.wait_for_nodes()
+            yield
+
     def status(self):
         status = super().status
         return wait_for(lambda: (answer := status()).get("primary") and answer, "a primary")

@@ -199,7 +199,7 @@ def test_a_request_gets_no_keep_unless_the_server_allows_it(tmp_path, options, c
 
 
 def test_all_groups_of_a_conversation_lie_in_one_rack_and_the_servers_keep_covers_them(tmp_path):
-    with Cluster(tmp_path, nodes=4, disk_size="128MiB", racks=4) as cluster:
+    with Cluster(tmp_path, nodes=4, disk_size="128MiB", racks=4) as cluster, cluster.without_extra_copies():
         engine = Engine(models.gemma3(tmp_path / "model"), {"masters": cluster.masters, "keep": 600, **PATIENT})
         seen, racks = set(), []
         try:
@@ -208,9 +208,7 @@ def test_all_groups_of_a_conversation_lie_in_one_rack_and_the_servers_keep_cover
                 assert engine.ask(first + prompt_of(2))[1] == 2
                 extents = [it for it in cluster.extents() if it["length"] > 10**5 and it["object"] not in seen]
                 seen |= {extent["object"] for extent in extents}
-                # Those that were loaded may have an extra copy elsewhere.
-                copies = ({it["namespace"] for it in extents if it["object"] == one["object"]} for one in extents)
-                racks.append(set.intersection(*copies))
+                racks.append({extent["namespace"] for extent in extents})
             wait_for(lambda: cluster.kept_bytes() > 6 * 12 * 200_000, "the keeps")
         finally:
             engine.close()
