@@ -88,6 +88,8 @@ def test_a_place_that_has_gone_is_named(tmp_path, monkeypatch):
 
     count, gone = check_places("vllm")
     assert (count > 30, gone) == (True, [])
+    with_tier, gone = check_places("vllm", has_tier=True)
+    assert (with_tier > count, gone) == (True, [])
     sources = [file.read_text() for file in Path(vllm.__file__).parent.rglob("*.py")]
     (tmp_path / "all.py").write_text("\n".join(sources).replace("_preempt_request", "_preempt"))
     monkeypatch.setattr(vllm, "__path__", [str(tmp_path)])

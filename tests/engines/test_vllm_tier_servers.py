@@ -3,11 +3,13 @@
 import json
 import os
 import shutil
+import sys
 from pathlib import Path
 
 import pytest
 import vllm_models as models
 from harness import Vllm, assert_feeds_the_dashboard, assert_same, together, tokens, vllm_environment, wait_for
+from qualifying import qualify
 from router import Router
 
 FLAGS = ("--skip-tokenizer-init", "--dtype", "float32", "--block-size", "32", "--kv-offloading-size", "0.03")
@@ -64,3 +66,12 @@ def test_an_untested_release_offloads_without_kvkeep(tmp_path, options, cluster,
         assert_same(answer, expected)
         assert "RUNNING WITHOUT THE CACHE" in server.log()
         assert server.metric("kvkeep_state", 'reason="untested_release"') == 1
+
+
+def test_qualify_tries_the_tier_with_the_options_that_decide_its_keys(tmp_path, plug_in):
+    command = [Path(sys.executable).with_name("vllm"), "serve", models.llama(tmp_path / "model"), *FLAGS]
+    command += ["--enforce-eager", "--kv-cache-memory-bytes", "64M", "--max-model-len", "1024"]
+    options = json.dumps({"block_size": 384, "canonical_layout": True})
+    code, lines = qualify("--options", options, *command, env=vllm_environment(threads=1) | plug_in)
+    assert code == 0
+    assert "ok     hits: the second server loaded at least 384 of each prompt's 516 tokens" in lines

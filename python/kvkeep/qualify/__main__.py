@@ -33,7 +33,9 @@ from .servers import Failed, Server, Sglang, Vllm
 from .upgrade import Upgrade
 
 #: Those that decide the keys, or whether anything is cached.
-_OPTIONS = ("model_id", "harmless", "experimental", "share_across_tp", "try_release", "inherit")
+_OURS = ("model_id", "harmless", "experimental", "share_across_tp", "try_release", "inherit")
+#: Beside `--kv-offloading-size`, these options of vLLM's decide the keys too.
+_OPTIONS = (*_OURS, "block_size", "blocks_per_chunk", "canonical_layout")
 _COMPLAINTS = re.compile(
     f"(?:{INTERNAL_ERROR}|kvkeep: RUNNING WITHOUT|kvkeep: this server (?:caches|shares) no|kvkeep refuses).*"
 )
@@ -61,7 +63,7 @@ def main() -> int:
         parser.error("--tokens must be positive")
     engine = "sglang" if any(Path(word).name.startswith("sglang") for word in args.command[:3]) else "vllm"
     try:
-        Settings.parse({"masters": "unused", **args.options})
+        Settings.parse({"masters": "unused"} | {name: args.options.get(name) for name in _OURS})
         version = importlib.import_module(engine).__version__
     except (ImportError, ValueError) as error:
         parser.error(str(error))
@@ -83,7 +85,8 @@ def main() -> int:
 
 
 def _checks(engine: str, version: str, args: argparse.Namespace, folder: Path, upgrade: Upgrade) -> Iterator[Check]:
-    count, gone = check_places(engine)
+    has_tier = any(word.replace("_", "-").startswith("--kv-offloading-size") for word in args.command)
+    count, gone = check_places(engine, has_tier)
     # An older release that is tested lacks some, and the adapter knows that.
     is_whole = not gone or _release(engine).is_tested
     yield is_whole, f"places: {count - len(gone)} of the {count} that the adapter reaches into are there"

@@ -10,6 +10,7 @@ from __future__ import annotations
 import ast
 import importlib
 import re
+from collections import namedtuple
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -17,18 +18,19 @@ _DEFINITION = re.compile(r"(?:def|class) (\w+)|(\w+)(?::[^=\n]+)? = |^ +(\w+): "
 _WRAPPERS = ("intercept", "wrap", "self._wrap", "watch", "self.watch", "self._tracker.watch", "find_caller")
 
 
-def check_places(engine: str) -> tuple[int, list[str]]:
-    """How many there are, and those that are gone."""
+def check_places(engine: str, has_tier: bool = False) -> tuple[int, list[str]]:
+    """How many there are, and those that are gone. Only a server that offloads needs the tier's."""
     adapter = Path(__file__).parents[1] / engine
-    nodes = [node for file in adapter.glob("*.py") for node in ast.walk(ast.parse(file.read_text()))]
+    files = adapter.glob("**/*.py" if has_tier else "*.py")
+    nodes = [node for file in files for node in ast.walk(ast.parse(file.read_text()))]
     imports = {
         (node.module, alias.name)
         for node in nodes
         if isinstance(node, ast.ImportFrom) and not node.level and node.module and node.module.startswith(engine)
         for alias in node.names
     }
-    # It also wraps parts of torch, and has private attributes of its own.
-    names = set(_names_reached(nodes)) - _defined_in([adapter]) - _of_torch()
+    # It also wraps parts of torch, and has private attributes of its own. A named tuple's methods only look private.
+    names = set(_names_reached(nodes)) - _defined_in([adapter]) - _of_torch() - set(dir(namedtuple("Empty", ())))
     names |= set(_wrapped(nodes)) - _of_torch()
     gone = [f"{module}.{name}" for module, name in imports if not _can_import(module, name)]
     gone += names - _defined_in(map(Path, importlib.import_module(engine).__path__))
