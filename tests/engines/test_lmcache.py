@@ -43,8 +43,12 @@ def run(command, folder):
 
 
 def finish(connector, number):
-    assert select.select([connector.event_fd()], [], [], 60)[0]
-    [(done, ok, _, results)] = connector.drain_completions()
+    """As LMCache waits. The descriptor also signals the end of each part of a batch."""
+    completions = []
+    while not completions:
+        assert select.select([connector.event_fd()], [], [], 60)[0]
+        completions = connector.drain_completions()
+    [(done, ok, _, results)] = completions
     assert done == number
     return ok, results
 
@@ -154,6 +158,19 @@ def test_the_models_path_is_in_no_key_that_our_connector_made(options):
     with contextlib.closing(Connector(**options, model_id="m@1", **ANY)) as connector:
         assert finish(connector, connector.submit_batch_set(saved, [memoryview(b"chunk")] * 2))[0]
         assert finish(connector, connector.submit_batch_exists(asked))[1] == [True, False, False, False]
+
+
+def test_a_purge_tells_apart_the_key_spaces_of_one_batch(cluster, options):
+    """LMCache stores together whatever the engines of one model name have just written."""
+    old, new = "a" * 12, "b" * 12
+    keys = [f"m#kvkeep-0@0@0@0{number}@salt-{space}" for number, space in enumerate([old, new, new, old, new])]
+    values, buffers = [os.urandom(100) for _ in keys], [bytearray(100) for _ in keys]
+    with contextlib.closing(Connector(**options, model_id="m@1")) as connector:
+        assert finish(connector, connector.submit_batch_set(keys, list(map(memoryview, values)))) == (True, [True] * 5)
+        assert cluster.ask("purge", options["tenant"], "--key-space", old, "--force").returncode == 0
+        hits = finish(connector, connector.submit_batch_get(keys, list(map(memoryview, buffers))))[1]
+    assert hits == [False, True, True, False, True]
+    assert [buffer == value for buffer, value in zip(buffers, values, strict=True)] == hits
 
 
 def test_what_is_saved_is_kept_if_the_server_asks(cluster, options):

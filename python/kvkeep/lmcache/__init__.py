@@ -12,10 +12,10 @@ import itertools
 import sys
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
-from typing import Any, NamedTuple
+from typing import Any
 
 from .. import Completion, Origin, Result, Status
 from ..adapter.costs import Sizes
@@ -41,13 +41,34 @@ _PLAIN_S = 60.0
 _CUTS = {"_separate_object_groups": False, "_full_sw_kv": False, "_null_block_id": 0}
 
 _Origins = list[Origin | None]
+_Submit = Callable[[list[bytes]], int]
 #: Counts what happened, and tells whether the call succeeded and which keys LMCache should count as done.
 _Judge = Callable[[list[Result], _Origins], tuple[bool, list[bool]]]
 
 
-class _Pending(NamedTuple):
-    keys: int
-    judge: _Judge
+class _Batch:
+    """One call of LMCache's, which ends with the last of the calls to the cluster that carry its keys."""
+
+    def __init__(self, keys: int, judge: _Judge) -> None:
+        self._judge = judge
+        self._results = [Result(Status.UNAVAILABLE)] * keys
+        self._origins: _Origins = [None] * keys
+        self._error: object = None
+        #: By each call's id, the places of its keys in the batch.
+        self.calls: dict[int, Sequence[int]] = {}
+        self.id = 0
+
+    def take(self, done: Completion) -> bool:
+        """Whether that was the last call."""
+        for place, result, origin in zip(self.calls.pop(done.id), done.results, done.origins, strict=False):
+            self._results[place], self._origins[place] = result, origin
+        self._error = self._error or done.error
+        return not self.calls
+
+    def report(self) -> tuple[int, bool, str, list[bool]]:
+        ok, each = never_raises((False, [False] * len(self._results)))(self._judge)(self._results, self._origins)
+        cause = self._error or next((it.cause for it in self._results if it.cause), "kvkeep could not serve the keys")
+        return self.id, ok, "" if ok else str(cause), each
 
 
 class Connector:
@@ -93,7 +114,7 @@ class Connector:
         #: Where lookups found the keys that have not been loaded since.
         self._origins: dict[str, Origin] = {}
         self._lock = threading.Lock()
-        self._pending: dict[int, _Pending] = {}
+        self._pending: dict[int, _Batch] = {}
 
     def event_fd(self) -> int:
         return self._queue.fileno()
@@ -141,15 +162,22 @@ class Connector:
                 self._store.keep_later([self._key(key) for key in itertools.compress(keys, done)], new, life)
             return all(done), done
 
-        def submit(ours: list[bytes]) -> int:
+        def submit(key_space: str | None, places: list[int], ours: list[bytes]) -> int:
             # As in `Store._put`.
-            settings = self._settings
+            settings, values = self._settings, [buffers[place] for place in places]
             keep = LEAST_KEEP_S if settings.disk and settings.keep and time.monotonic() >= self._plain_until else None
             return self._queue.submit_put(
-                ours, buffers, key_space=key_space_of(keys), copies=settings.copies, ttl=settings.ttl, keep=keep
+                ours, values, key_space=key_space, copies=settings.copies, ttl=settings.ttl, keep=keep
             )
 
-        return self._submit(keys, submit if self._takes(keys) and self._store.takes_saves else None, judge)
+        if not (keys and self._takes(keys) and self._store.takes_saves):
+            return self._submit(keys, None, judge)
+        # LMCache batches the chunks of all engines that have one model name, and a put names one key space.
+        spaces = defaultdict(list)
+        for place, key in enumerate(keys):
+            spaces[key_space_of(key)].append(place)
+        parts = [(places, functools.partial(submit, space, places)) for space, places in spaces.items()]
+        return self._submit_parts(keys, parts, judge)
 
     def submit_batch_exists(self, keys: Sequence[str]) -> int:
         if not self._takes(keys):
@@ -187,10 +215,11 @@ class Connector:
     def drain_completions(self) -> list[tuple[int, bool, str, list[bool]]]:
         """(id, ok, error, one result a key)."""
         with self._lock:
-            ended = [(done, self._pending.pop(done.id)) for done in self._queue.poll()]
-        for done, _ in ended:
+            calls = self._queue.poll()
+            ended = [batch for done in calls if (batch := self._pending.pop(done.id)).take(done)]
+        for done in calls:
             self._borrowed.end(done.id)
-        drained = [_report(done, pending) for done, pending in ended]
+        drained = [batch.report() for batch in ended]
         if self._hosted:
             _export_counters()
         return drained
@@ -235,20 +264,23 @@ class Connector:
     def _decline(self, keys: Sequence[str]) -> int:
         return self._submit(keys, None, lambda *_: (True, [False] * len(keys)))
 
-    def _submit(
-        self,
-        keys: Sequence[str],
-        submit: Callable[[list[bytes]], int] | None,
-        judge: _Judge,
+    def _submit(self, keys: Sequence[str], submit: _Submit | None, judge: _Judge) -> int:
+        return self._submit_parts(keys, [(range(len(keys)), submit)], judge)
+
+    def _submit_parts(
+        self, keys: Sequence[str], parts: Sequence[tuple[Sequence[int], _Submit | None]], judge: _Judge
     ) -> int:
+        """Each part is the places of some keys, and what submits those."""
+        batch, ours = _Batch(len(keys), judge), [self._key(key) for key in keys]
         with self._lock:
-            ours = [self._key(key) for key in keys]
-            number = submit and never_raises(None)(self._borrowed.start)(functools.partial(submit, ours))
-            if number is None:
-                # LMCache still needs a completion, and only the queue can signal its descriptor.
-                number = self._queue.submit_exists([])
-            self._pending[number] = _Pending(len(keys), judge)
-            return number
+            for places, submit in parts:
+                part = [ours[place] for place in places]
+                number = submit and never_raises(None)(self._borrowed.start)(functools.partial(submit, part))
+                if number is None:
+                    # LMCache still needs a completion, and only the queue can signal its descriptor.
+                    number = self._queue.submit_exists([])
+                self._pending[number], batch.calls[number], batch.id = batch, places, number
+        return batch.id
 
 
 def installed_release() -> Release:
@@ -265,14 +297,6 @@ def _encoding() -> object:
 
 def _answered(results: list[Result]) -> bool:
     return not results or any(result.status is not Status.UNAVAILABLE for result in results)
-
-
-def _report(done: Completion, pending: _Pending) -> tuple[int, bool, str, list[bool]]:
-    results = done.results or [Result(Status.UNAVAILABLE)] * pending.keys
-    origins = done.origins or [None] * pending.keys
-    ok, each = never_raises((False, [False] * pending.keys))(pending.judge)(results, origins)
-    cause = done.error or next((result.cause for result in results if result.cause), "kvkeep could not serve the keys")
-    return done.id, ok, "" if ok else str(cause), each
 
 
 @never_raises(None)

@@ -38,9 +38,9 @@ def is_marked(key: str) -> bool:
     return _MARK in key.partition("@")[0]
 
 
-def key_space_of(keys: Sequence[str]) -> str | None:
-    """The id of the engine that made one request's keys, which ends their salt."""
-    return keys[0].rpartition("-")[2] if keys and is_marked(keys[0]) else None
+def key_space_of(key: str) -> str | None:
+    """The id of the engine that made a key, which ends its salt."""
+    return key.rpartition("-")[2] if is_marked(key) else None
 
 
 def without_path(key: str) -> str:
