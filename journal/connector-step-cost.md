@@ -66,7 +66,30 @@ These are the medians of 100 scans of a cold MiB in a small program, in two runs
 | One after another, with x86's prefetch of the next | 156 to 158 |
 | The same MiB again, from the processor's cache | 85 to 88 |
 
-`bench_steps.py` has not timed this scan, since its one run did not end within 200 s on that machine. The step itself is unchanged.
+## The step with that scan
+
+Three runs of `bench_steps.py --steps 60`, each in a scheduling group of its own at nice -15. The machine never became idle, and the library was a dev build (`opt-level = 1`), which affects the scan but not the step.
+
+| Load average | Step, median | Step, worst | `allocate_slots` | NaN scan | Canary |
+|---|---|---|---|---|---|
+| 261 | 0.84 ms | 1.13 | 0.13 | 0.40 | 0.22 |
+| 235 | 0.78 ms | 0.94 | 0.13 | 0.37 | 0.19 |
+| 201 | 0.71 ms | 1.00 | 0.11 | 0.34 | 0.17 |
+
+**Both the step and the checks miss 0.4 ms.** These runs show no gain from the scan in Rust, but the old scan did not run beside them. Priority gives a thread its core and not its caches, and every figure fell with the load.
+A fourth run, at a load average of 105 and with timers inside the plan, took 0.67 ms a step and 0.46 for the checks:
+
+| Part of the step | ms |
+|---|---|
+| Planning its one save | 0.21 |
+| Handing that save to a thread (`wait_for_save`) | 0.10 |
+| Collecting it and releasing its blocks (three calls) | 0.13 |
+| Finding the due request among 128 | 0.05 |
+| The rest of the plan, with the timers | 0.10 |
+| Counters | 0.05 |
+| Other calls | 0.04 |
+
+So one save's path takes 0.43 ms by itself, and 0.4 is out of reach at this load while each step has a save. No idle machine has run this.
 
 ## The streaming load
 

@@ -45,9 +45,27 @@ In bfloat16 [a hit across parallelism](sharing-by-head.md) was 0.17 from a cold 
 Wrong state does not shrink with the precision: the planted fault stays at 0.08 or more in vLLM. So the 0.17 is rounding, unless a fault lies only in the layout of 16-bit kernels, which this did not run.
 It also means that a check in bfloat16 could miss a fault as large as the planted one.
 
+## A second pass
+
+Another model, which wrote none of these features either, used the same cluster and judge, with one server of one rank at a time. Each scene ran once, and every answer was within 0.00002 of the judge's.
+
+| Scene | vLLM 0.32's tier | vLLM 0.32, direct |
+|---|---|---|
+| A node is killed once it has sent 8 MB of a load | 128 of 640 tokens were loaded, and the rest recomputed. The host cache that this left was sound | See above |
+| `renew_ttl`, with a `kvkeep.ttl` of 25 s and a load every 9 s | Still hit after 37 s, and expired once it was left alone | The same |
+| A conversation that grows in the engine's own cache, and so loads nothing | Its head outlived the 25 s, and all 640 tokens then loaded | The same |
+| A prompt that only the router asks about | Expired | The same |
+| `purge --key-space` of the earlier weights | They missed, and the present weights hit | The same |
+| The same of the weights in use | The router said 0. The next request saved the prompt again from the engine's own cache | The same |
+| The same in the middle of a load | Four objects failed, and were recomputed | Nine |
+| The router's question, from another tenant with the same key space | 0, also with the first tenant's name as the salt. A `tenant` field is refused. That tenant's own copy outlived the first one's purge | Not run |
+
+It found that `kvkeep.qualify` could not try the tier ([B2671](bugs/b2671-qualify-could-not-try-the-tier.md)). After the fix, a trial from 0.32 to 0.36 named the very key space that the real server had.
+A time limit around that trial ended it at its last server, so it gave no verdict. With its pair as `inherit`, a tier of 0.36 loaded all 384 tokens that 0.32 had saved.
+
 ## What was not reached, and mistakes in the method
 
-The machine's load average was 120 to 210. `inherit`, the router's question across tenants, vLLM 0.36, and a node that dies in the middle of a tier's load were not run.
+The machine's load average was 100 to 350. SGLang's `inherit`, `renew_ttl` and purges were not run, nor an old release's hit on a new one's state in the tier.
 
 - Freezing a node before the request, to kill it during the load, began no load from it. Slowing the nodes with `--bandwidth` worked.
 - One count of loaded tokens, in the tier's scene of weights, was spoilt by a second script on the same server. Its answer was right.

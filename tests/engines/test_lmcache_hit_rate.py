@@ -32,3 +32,5 @@ def test_status_gives_the_true_hit_rate_and_shows_a_split(cluster):
             wait_for(lambda: listed() == {(model, 2, 2), (model, 2, 0)}, "both key spaces", 30)
         finally:
             engine.llm.llm_engine.engine_core.shutdown()
+            # A wait that gives up does not say what it saw.
+            print(cluster.ask("status").stdout)
