@@ -96,10 +96,10 @@ impl MasterHealth {
         }
     }
 
-    /// Whether it is slow, and at least half of the others are well.
+    /// Whether it is slow, and at least half of the others are well and were not slow with it.
     pub fn is_slow(&self, now: Time, who: &Address) -> bool {
         let others = || self.masters.iter().filter(|(other, it)| *other != who && it.is_heard(now));
-        let well = others().filter(|(_, it)| it.is_well(now)).count();
+        let well = others().filter(|(_, it)| it.is_well(now) && !it.symptom.recurs()).count();
         self.masters.get(who).is_some_and(|it| it.is_heard(now) && it.symptom.recurs())
             && (1.max(others().count().div_ceil(2))..).contains(&well)
             && !probe::broken(Guard::SlowMastersAreLeft)
@@ -143,4 +143,20 @@ impl MasterHealth {
             Problem::new("master_slow", who, message)
         })
     }
+}
+
+#[test]
+fn masters_that_stalled_together_are_not_slow_once_that_is_over() {
+    let masters = ["a:1", "b:1", "c:1"].map(|it| it.parse::<Address>().unwrap());
+    let slow_after_stalls_of = |count: usize| {
+        let (mut health, mut now) = (MasterHealth::default(), Time::default());
+        for period in 0..5 {
+            now = Time(PERIOD * period);
+            for (nth, who) in masters.iter().enumerate() {
+                health.heard(now, who, nth == 0, if nth < count && period < 4 { 80 } else { 0 });
+            }
+        }
+        masters.iter().filter(|who| health.is_slow(now, who)).count()
+    };
+    assert_eq!([0, 1, 2, 3].map(slow_after_stalls_of), [0, 1, 2, 0]);
 }
