@@ -72,7 +72,8 @@ fn as_root_a_short_stall_hides_no_object_and_fails_no_call() -> Result<()> {
 #[ignore = "needs root and loop devices"]
 fn as_root_a_stalled_disk_costs_only_its_own_keys_and_only_while_it_stalls() -> Result<()> {
     let scratch = tempfile::tempdir()?;
-    let mut cluster = Cluster::plan(Spec { disks_per_node: 2, ..spec(2) })?;
+    // Extras of the other node's two disks could only go to the stalled disk's neighbour, and would use up its turns for puts.
+    let mut cluster = Cluster::plan(without_extras(Spec { disks_per_node: 2, ..spec(2) }))?;
     let (drive, _unmount) = give_own_drive(&mut cluster, scratch.path())?;
     let rig = Rig::start(cluster)?;
     let (client, series) = (rig.client.with_timeout(PATIENCE), Objects::new("block", 0, &[KB, 600 * KB]));
