@@ -21,6 +21,15 @@ use crate::{
 };
 
 const BLOCK: usize = 3000;
+const PURGE_KEY_SPACE: &str = "purge acme --key-space=weights --force --timeout=60s";
+
+/// A trail whose client asks for what the last release can't read: renewals, and a named key space.
+fn renewed_trail(fleet: &Fleet) -> Result<Trail> {
+    let client = Client::new(Config { renew_ttl: true, ..fleet.config() })?;
+    client.set_key_space("model", "weights")?;
+    let client = client.with_options(PutOptions { ttl: Some(Duration::from_secs(3600)), ..PutOptions::default() });
+    Ok(Trail { client, saved: Objects::new("renewed", 0, &[1000, 30_000]) })
+}
 
 /// Packed and encrypted prompts with two copies, saved all along the way. Every other one is kept, and the rest are pinned.
 struct Prompts {
@@ -76,6 +85,7 @@ fn a_fleet_of_the_last_release_rolls_to_this_one_and_back_under_load() -> Result
     prompts.go_on(&fleet)?;
 
     fleet.record_id()?;
+    let mut renewed = renewed_trail(&fleet)?;
     let mut members = [Master(0), Master(1), Master(2), Node(0), Node(1), Node(2), LENDER, Worker(1)];
     for build in [This, Released, This] {
         // The other release then starts from these.
@@ -84,19 +94,26 @@ fn a_fleet_of_the_last_release_rolls_to_this_one_and_back_under_load() -> Result
         for member in members {
             fleet.roll(member, build)?;
             trail.go_on()?;
+            renewed.go_on()?;
             prompts.go_on(&fleet)?;
         }
+        fleet.run(This, PURGE_KEY_SPACE).fails(1, if build == This { "upgrade finish" } else { "does not know" });
         assert_eq!(fleet.status().level, Level::SPARES);
     }
     fleet.run(This, FINISH).succeeds();
     assert_eq!(fleet.status().level, Level::ONE_HISTORY);
     trail.go_on()?;
+    renewed.go_on()?;
     prompts.go_on(&fleet)?;
 
     fleet.take_snapshots()?;
     fleet.cluster.kill_all();
     fleet.cluster.start_all()?;
     fleet.cluster.wait_ready()?;
+    renewed.go_on()?;
+    // This reaches what was saved through the last release's servers too, and nothing outside the key space.
+    fleet.run(This, PURGE_KEY_SPACE).succeeds();
+    assert!(renewed.saved.hits(&renewed.client)?.is_empty());
     trail.go_on()?;
     prompts.go_on(&fleet)?;
     fleet.check_load()
