@@ -1,6 +1,6 @@
 # Figures of 0.6.0
 
-Model-written. These are runs for the targets of 0.6.0, before its tuning, and none was left out. **A figure in bold misses its target.**
+Model-written. These are runs for the targets of 0.6.0, and none was left out. They came before its tuning, unless a heading says otherwise. **A figure in bold misses its target.**
 
 Each commit was measured on a fresh virtual machine of 32 AMD EPYC threads and 128 GiB that ran nothing else, with release builds and disk files in memory. Its host had other tenants.
 "Waited" is how many CPU seconds the machine's threads waited for the host's. Every byte that a replay of kvkeep read was checked, and none was wrong.
@@ -83,3 +83,35 @@ No save was refused, and the latest saves were all found. The first primary's co
 | `--records 8000000 --racks 20 --keep 1` | 84,300, 85,000 and 81,400 kept puts | 80,000 |
 
 All three targets are met in these single runs, the last one narrowly. The cold start was not run.
+
+## After the tuning: capacity, Mooncake and a surge
+
+These ran at 4353b323 on one machine, with blocks of 2 to 40 MB (`--tenants 3 --tenant-skew 0 --tenant-block-sizes 2MB,8MB,40MB`). Each seed ran all four replays in turn, and no byte was wrong in any.
+The machine waited 244, 10 and 8 s over the four replays of seeds 9301, 9302 and 9303, which took about 300 s.
+
+kvkeep ran for 30 s with TLS, through a killed primary. Mooncake Store 0.3.15 ran for 30 s at [its best setting](mooncake.md#its-capacity-with-blocks-of-2-to-40-mb), with neither. Its cores are not counted.
+
+| System, and requests a second | Seed | Of LRU's hits | Of the bytes found | Of those found, by tenant: 2, 8 and 40 MB | GB/s on time | Cores | Median load, ms |
+|---|---|---|---|---|---|---|---|
+| kvkeep, 72 | 9301 | **91.9** | **91.8** | 96.7, 91.4, 84.0 | 2.48 | 15.9 | 292 |
+| | 9302 | **94.6** | **94.1** | 98.4, 95.1, 85.5 | 2.75 | 15.9 | 325 |
+| | 9303 | **93.9** | **93.0** | 98.1, 94.9, 82.9 | 2.52 | 14.0 | 310 |
+| kvkeep, 78 | 9301 | **91.5** | **91.9** | 96.6, 93.3, 81.4 | 2.67 | 16.3 | 305 |
+| | 9302 | **92.0** | **92.1** | 95.8, 93.5, 83.8 | 2.88 | 17.1 | 347 |
+| | 9303 | **93.1** | **92.6** | 98.7, 92.4, 83.9 | 2.70 | 15.5 | 320 |
+| Mooncake, 22 | 9301 | 99.1 | 99.5 | 99.3, 99.5, 100.0 | 0.70 | | 258 |
+| | 9302 | 95.3 | 95.5 | 95.6, 100.0, 84.0 | 0.85 | | 443 |
+| | 9303 | 98.2 | 98.1 | 99.8, 99.9, 92.3 | 0.73 | | 338 |
+
+**The target of 72 is missed on every seed, and Mooncake passes at 22 on every seed. So on these seeds the ratio is under 3.27, and the target of 3.3 is missed.** Neither capacity was bracketed here.
+34693456 had 95.3 to 96.1 at 72, on other seeds and another machine. These runs can't tell whether the code or the seeds make the difference. The host can explain only the first seed.
+
+The surge is `--rate 66 --duration 21s --memory 16GiB --surge 3 --no-recompute-rate --on-time-timeout`, and the primary is killed during it. The targets are to keep 90% of the on-time bytes, and to be on time again in 2 s.
+
+| Seed | GB/s on time: before, during and after | Kept | Of the bytes found: before, during and after | On time again | Cores | Median load, ms |
+|---|---|---|---|---|---|---|
+| 9301 | 2.05, 0.42, 1.75 | **21%** | 95.6, 6.2, 78.1 | **5 s** | 17.2 | 386 |
+| 9302 | 2.55, 1.17, 2.24 | **46%** | 95.9, 16.8, 92.4 | 2 s | 16.7 | 319 |
+| 9303 | 2.03, 1.37, 2.26 | **68%** | 96.1, 20.9, 88.7 | **4 s** | 16.7 | 302 |
+
+Both targets are missed. The [one earlier run](surges.md) that kept 95% had no fault. The replay itself started the slowest 1% of its requests 2.1 s late on the first seed, and over 0.1 s late on the others, which counts against those loads.
