@@ -61,12 +61,13 @@ Another model, which wrote none of these features either, used the same cluster 
 | The router's question, from another tenant with the same key space | 0, also with the first tenant's name as the salt. A `tenant` field is refused. That tenant's own copy outlived the first one's purge | Not run |
 
 It found that `kvkeep.qualify` could not try the tier ([B2671](bugs/b2671-qualify-could-not-try-the-tier.md)). After the fix, a trial from 0.32 to 0.36 named the very key space that the real server had.
-A time limit around that trial ended it at its last server, so it gave no verdict. With its pair as `inherit`, a tier of 0.36 loaded all 384 tokens that 0.32 had saved.
+A time limit around that trial ended it at its last server, so it gave no verdict. With its pair as `inherit`, a tier of 0.36 loaded all 384 tokens that 0.32 had saved, and 0.32 then loaded the next turn that 0.36 had saved.
 
 ## What was not reached, and mistakes in the method
 
-The machine's load average was 100 to 350. SGLang's `inherit`, `renew_ttl` and purges were not run, nor an old release's hit on a new one's state in the tier.
+The machine's load average was 100 to 350. SGLang's `inherit`, `renew_ttl` and purges were not run.
 
 - Freezing a node before the request, to kill it during the load, began no load from it. Slowing the nodes with `--bandwidth` worked.
 - One count of loaded tokens, in the tier's scene of weights, was spoilt by a second script on the same server. Its answer was right.
 - A cluster whose folders had been copied to another disk refused to start, as it should.
+- `test_lmcache_hit_rate` failed once at a load average of 350, while it waited for the second key space. It passed twice at about 100. The cause is unknown, so it now prints the status that it saw.
