@@ -102,7 +102,7 @@ CI checks this in the simulator's 240 seeds with extras, and has no such scripte
 | Recorder: groups, and the planted keep | Rightly changed | `CLEARED` counts as a remove and `UNLISTED` does not, and the self-test covers both. The new excuses apply only to the load of groups |
 | `released_keys.txt` | Rightly recorded | The digests of a key and a chain are unchanged. vLLM's parts have new keys, so old and new layouts can't meet. By reading, SGLang's change only for pools that are split by head. The changelog names both. The test did not read `vllm/tier/`, and now does |
 | vLLM's counts, times `PARTS` | As strict | They are still exact. The model of the fault tests keeps its objects' size |
-| vLLM's conversation in one rack | **Weaker** | A block that was put in the wrong rack passes if its extra is in the right one. It would also fail if every block had an extra in one other rack. Turning extras off would restore it |
+| vLLM's conversation in one rack | Was weaker. Restored [below](#after-key-spaces-renewals-and-several-addresses) | A block that was put in the wrong rack passed if its extra was in the right one |
 | vLLM's two ranks, lookups of a prefix, and fleet | As strict or stricter | The old scene needs `share_across_tp=False`. One lookup is allowed where 21 were |
 | Skips under SGLang 0.5 | No change under 1.0 | CI runs no 0.5, as the manual says. Three skipped tests guard against wrong windows, which need `experimental` there |
 | `a_fast_node_earns_more_lanes…` | **Weaker** | It turns ranges off. By its author's run, the default gives 14 lanes for 11, and no story checks that |
@@ -122,13 +122,14 @@ CI checks this in the simulator's 240 seeds with extras, and has no such scripte
 
 ## After key spaces, renewals and several addresses
 
-Model-written, by a third reviewer who wrote none of the changes. It covers every existing test, oracle and checker that was changed or deleted from 2b41c8b5 to 3fdc733d. **All were only read.**
+Model-written, by a third reviewer who wrote none of the changes. It covers every existing test, oracle and checker that was changed or deleted from 2b41c8b5 to 490ef38d. **All were only read.**
 None hides a wrong answer or a loss. No test was deleted, and no seed or count of seeds was lowered.
 
 | Check that was called weaker above | Verdict | Why |
 |---|---|---|
 | `hot::an_object_that_saturates_its_node…` | Restored | Its object is under the 64 KiB that earn an extra by being read. A second one is read too, and must get none |
 | The successor's extras, in `slow_link` | Restored | The successor must now drop exactly 13 of 20 extras, and no original |
+| vLLM's conversation in one rack | Restored | It has its first assertion again, with extras off |
 | Simulator: `a_shared_head_is_copied…` | Tighter, and still **weaker** than at first | The extra must now be the head's. But relief can make that one too, and its rack is not checked |
 | Oracle: the cause of a pin | Tighter, and **loose** | A pin needs a protected block somewhere behind it. But neighbours in any call count as a chain, even in a get or a remove, and most plans' keys are consecutive numbers. So nearly every key below a protected one has a cause. No guard shows that the check can fail |
 
@@ -141,8 +142,15 @@ None hides a wrong answer or a loss. No test was deleted, and no seed or count o
 | `the_share_follows_what_the_space_would_hit` | Rightly changed | The rule changed, and both sides of it are asserted |
 | The story of a prompt's extras, in e0e51808 | Same check, **weaker** scene | It needs 200 extras to be left and 100 replaced, where it needed 250 left of 600 made. The bound on gaps is unchanged |
 | Recorder: `needless declined` | **Wider** with cause, and narrower too | A decline is excused if a remove may have been the last call on its parent. Only the first declined block's note now counts. The self-test has one good record and two bad ones for that |
+| Recorder: the same, after a `ttl` | **Wider**, with cause | The parent's last save must be a whole `ttl` old. The self-test has a good and a bad record |
+| Recorder: `one rack` | Rightly changed, with a gap | One rack alone must now serve all of a prompt. Extras that complete a split prompt hide the split |
+| Recorder: groups that are added and retired | Stricter | It runs the real commands, and plants two more faults. No purge need reach the retired group, from when its command begins |
+| `as_root_a_stalled_disk_costs_only_its_own_keys…` | Same checks, **weaker** scene | It failed in two runs of five, and extras were then turned off. With them, a healthy disk took copies and none of 60 puts. That is how the default still behaves, and no test bounds it |
+| The roll from 0.5.0, and LMCache's `finish` | Stricter, and as strict | The first gains a client that renews and a purge. The second still requires exactly one completion |
 | Oracle: purges and retired values | As strict | A tenant's purge is judged as before. A key space's goes by what each put was given, and not by ids |
 | Simulator: `walls` and `partial_faults` | Stricter | They gain three scenes with guards. Two more, for extras beside an idle tenant and for a crowd's announcements, were added and dropped again. So those two rules have no oracle |
 | `hit_rate.py`, and the test of retiring a group | Stricter | The first skips only key spaces with no workers, which were not listed before, and now checks bytes. The second also checks a rerun |
 | `test_released_keys` | Stricter | It gains the tier's two lines, and no other line changed |
 | The causes of misses, the page's columns, `far_bytes`, the longer greeting, and new fields in fixtures | As strict | Each expects the new field, and keeps its assertions |
+
+The same review read the new code that could lose data. It found that [a batch of LMCache's could mix key spaces](bugs/b2672-lmcache-batch-under-one-key-space.md), which no test covered.

@@ -1,6 +1,6 @@
 # Do renewals, purges of key spaces and reloads of drives keep the promises?
 
-This entry is model-written, and the runs were model-run, by a tester who wrote none of that code. All were on one busy machine, with dev builds, three masters a group, and nodes as processes.
+A model that wrote none of that code ran these tests, and wrote this entry. All were on one busy machine, with dev builds, three masters a group, and nodes as processes.
 
 **Found:** no wrong byte, no purged or expired value that came back, and no lost object. A mistyped path in a reload closed a serving disk ([B2700](bugs/b2700-a-mistyped-path-closed-a-disk.md)), which is fixed.
 
@@ -54,6 +54,6 @@ One node's three disks were under four readers and a writer.
 | A full disk dropped and listed again ten times, 0.3 s apart | All 1,032 objects hit afterwards |
 | Five times: drain, and swap in one reload, with the primary killed or frozen, or the node frozen | Each swap was taken up |
 
-Two runs ended two objects short. The cluster's only other disk had 1 MiB, and took all puts while this node served none. It will have evicted them: with 16 MiB there, the swaps ended with all 392 objects.
+Two runs ended two objects short. The cluster's only other disk had 1 MiB, and took all puts while this node served none. It probably evicted them, which was not confirmed: with 16 MiB there, the swaps ended with all 392 objects.
 
 **Not tried:** a real mount or block device, a drive that hangs during a reload, and renewals through an engine.
