@@ -148,6 +148,8 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Trying the room rules](trying-the-room-rules.md) | What did one of eviction, copies and keeps find? |
 | | [Trying the contract](trying-the-contract.md) | What did one of the engines find? |
 | | [Trying large blocks and extras](trying-large-blocks-and-extras.md) | What did one of ranges, parts, streams and extra copies find? |
+| | [Trying renewals, purges and drives](trying-renewals-purges-and-drives.md) | Do they keep the promises on real processes, through faults? |
+| | [Trying groups and ill machines](trying-groups-and-ill-machines.md) | What did one of groups, the health rules and several addresses find? |
 | | [Trying the engines' features](testing-engines-0.6.0.md) | What did one of the tier and of sharing across parallelism find? |
 | | [The changed tests of 0.6.0](review-of-changed-tests-0.6.0.md) | Are they as strict as those that they replace? |
 | | [Steady tests](steady-tests.md) | Why did tests fail by chance? |

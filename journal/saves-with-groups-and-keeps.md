@@ -41,6 +41,9 @@ the sorted set of ends were about a tenth, and the two surveys of the request's 
 It was profiled and not changed. At 48 million blocks, on two to four cores, it spent 0.2 s before it read anything, 1.4 s reading and checking the snapshot and its increments, 0.6 s building the index, and 1.1 s
 replaying the log's tail on one thread. The index is built on all cores, but the snapshot is one stream. 800 million blocks are 14 GB of keys, so that stream needs about 1 GB/s just to meet the target.
 
+With its scheduling priority raised on a busy machine, a master read and loaded a folder of 96 million blocks in 1.5 s, on 3 to 13 cores. The folder had a snapshot of 1.6 GB, 0.5 GB of increments and 1.1 GB of log.
+Checking the files took 0.4 s, the records 0.2, the one stream of runs 0.4, and the index 0.5. In proportion, 800 million blocks would load in about 12 s, and the log's tail adds about one more. That is arithmetic, and no run.
+
 ## Four groups over one, in the scale model
 
 With half of the disks, sessions and local caches, for 15 s through a killed primary. Each is one run.
