@@ -35,3 +35,13 @@ The last checks of 4b646b59 were two runs of the recorder, with 1.5 million answ
 | `record.py --mode strict --seed 2402` | One object of 3,317 had both of its copies in one rack, after 18 s of calm. It may be an extra copy, which `admit_extra` may put in the same rack. It did not recur in [four more runs](trying-groups-and-ill-machines.md) |
 | `a_group_in_which_a_voter_was_replaced_opens_whole` | It failed once in 30 runs on a busy machine, at the first get after `resume`. The test can't tell a miss from `UNAVAILABLE` |
 | A starved primary | In two trials of three it kept its role for the whole 12 s, [each time soon after another handover](trying-groups-and-ill-machines.md#ill-machines) |
+
+## After the operator's features and the tuning
+
+| Where | Lead |
+|---|---|
+| Two nodes of two disks, with one disk stalled | Its neighbour took extra copies and none of 60 puts, in two runs of five. By inference the copies used up its turns. The test now runs without extras |
+| A reload of a node's disks | By reading, a new size for an open disk is ignored, and the log still reports success |
+| A chain that was saved in its writer's zone | One load was short, in one run of 14 at a load average of 170. It printed no cause |
+| `lmcache_hit_rate` | It failed once at a load average of 350, and passed twice at 100 |
+| The simulator's check that a pin has a cause | No broken guard shows that it can fail |
