@@ -20,7 +20,7 @@ def network():
         "ip",
         "-batch",
         "-",
-        input=f"link set lo up\nlink add bridge up type bridge\naddress add {GATEWAY}/24 dev bridge\n",
+        input=f"link set lo up\nlink add bridge up type bridge\naddress add {GATEWAY}/16 dev bridge\n",
     )
     # A bridge otherwise changes its address as links come and go.
     run("ip", "link", "set", "bridge", "address", "02:00:00:00:00:01")

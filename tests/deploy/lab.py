@@ -46,10 +46,10 @@ def spawn(stack, log, *words, **options):
 def new_host():
     """A network namespace on the bridge, named by an address that no other has had."""
     number = next(_addresses)
-    address, link = f"10.88.0.{number}", f"veth{number}"
+    address, link = f"10.88.{number // 256}.{number % 256}", f"veth{number}"
     run("ip", "netns", "add", address)
     run("ip", "link", "add", link, "master", "bridge", "up", "type", "veth", "peer", "eth0", "netns", address)
-    inside = f"address add {address}/24 dev eth0\nlink set eth0 up\nlink set lo up\n"
+    inside = f"address add {address}/16 dev eth0\nlink set eth0 up\nlink set lo up\n"
     run("ip", "-netns", address, "-batch", "-", input=inside)
     return address
 
