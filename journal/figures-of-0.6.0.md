@@ -115,3 +115,24 @@ The surge is `--rate 66 --duration 21s --memory 16GiB --surge 3 --no-recompute-r
 | 9303 | 2.03, 1.37, 2.26 | **68%** | 96.1, 20.9, 88.7 | **4 s** | 16.7 | 302 |
 
 Both targets are missed. The [one earlier run](surges.md) that kept 95% had no fault. The replay itself started the slowest 1% of its requests 2.1 s late on the first seed, and over 0.1 s late on the others, which counts against those loads.
+
+## After the tuning: a lost or slow node
+
+0.5.0 (4de68609) and 490ef38d took turns on one machine, with the flags of [the earlier runs](#a-lost-or-slow-node). The cells are for seeds 9301, 9302 and 9303. The lower share was that of LRU's hits in every run, and no byte was wrong.
+The machine waited 11, 3 and 5 s over each seed's runs of 0.5.0, and 12, 184 and 10 s over those of 490ef38d.
+
+| Fault | Commit | Of LRU's hits | Of the bytes found | GB/s on time | Cores | Median load, ms |
+|---|---|---|---|---|---|---|
+| `kill-node` | 0.5.0 | 95.2, 97.5, 96.5 | 99.6, 100.0, 100.0 | 1.82, 2.04, 1.79 | 6.0, 6.9, 6.3 | 202, 223, 184 |
+| | 490ef38d | **97.9**, 98.50, 99.0 | 99.6, 100.0, 100.0 | 1.87, 2.06, 1.84 | 8.6, 9.2, 7.9 | 242, 277, 240 |
+| `slow-node` | 0.5.0 | 88.8, 90.5, 84.4 | 89.3, 91.0, 84.9 | 1.69, 1.89, 1.57 | 7.2, 6.6, 5.7 | 216, 219, 176 |
+| | 490ef38d | 99.1, **96.8**, **98.4** | 99.7, 97.4, 98.6 | 1.89, 2.02, 1.82 | 8.4, 10.3, 7.9 | 254, 289, 243 |
+| `kill-rack` | 0.5.0 | 95.3, 96.4, 97.1 | 99.8, 99.9, 99.9 | 1.82, 2.02, 1.80 | 5.8, 5.4, 5.0† | 211, 235, 186 |
+| | 490ef38d | **97.6**, **97.7**, **98.47** | 99.6, 99.9, 99.9 | 1.86, 2.04, 1.83 | 6.4, 7.0, 5.7† | 243, 276, 241 |
+| `compound` | 490ef38d | **95.0**, **96.1**, **93.7** | 97.2, 97.7, 95.1 | 1.81, 2.01, 1.74 | 6.4, 8.5, 5.6† | 247, 285, 241 |
+
+† These are almost only the clients' cores. The replay leaves out the time of servers that were killed, and so undercounts with `kill-node` too.
+
+**No row meets its target on all three seeds:** 98.5 for the first three, and 98 for `compound`. The new code beats 0.5.0 in all nine pairs, by 1.0 to 2.7 points with a killed node or rack, and by 6 to 14 with a slow node.
+It pays for that in time and CPU. The median load is 15 to 38% longer in all nine pairs, and with a slow node, where every process is counted, it uses 17 to 55% more cores. Neither cost was traced.
+`compound` had 98.0, 97.3 and 95.3 before the tuning, on other seeds and another machine.
