@@ -136,3 +136,28 @@ The machine waited 11, 3 and 5 s over each seed's runs of 0.5.0, and 12, 184 and
 **No row meets its target on all three seeds:** 98.5 for the first three, and 98 for `compound`. The new code beats 0.5.0 in all nine pairs, by 1.0 to 2.7 points with a killed node or rack, and by 6 to 14 with a slow node.
 It pays for that in time and CPU. The median load is 15 to 38% longer in all nine pairs, and with a slow node, where every process is counted, it uses 17 to 55% more cores. Neither cost was traced.
 `compound` had 98.0, 97.3 and 95.3 before the tuning, on other seeds and another machine.
+
+## The tuning cost capacity with blocks of 2 to 40 MB
+
+2b41c8b5, from before the tuning, and 582b60e1 took turns on one machine at 72 a second, with the flags [above](#after-the-tuning-capacity-mooncake-and-a-surge). The cells are for seeds 9301, 9302 and 9303. No byte was wrong.
+
+| | 2b41c8b5 | 582b60e1 |
+|---|---|---|
+| Of LRU's hits | **92.2**, 95.8, 96.4 | **91.8**, **94.7**, **92.2** |
+| Of the bytes found | **92.6**, 95.5, 95.6 | **91.8**, **94.1**, **91.3** |
+| Of those found, for the tenant with blocks of 40 MB | 86.3, 89.6, 87.9 | 81.2, 84.7, 77.3 |
+| GB cut short | 5.0, 2.9, 2.9 | 6.1, 4.5, 6.3 |
+| GB late | 1.1, 0.9, 0.5 | 0.6, 0.6, 0.7 |
+| The busiest node's link, % used to send | 73, 75, 77 | 81, 79, 84 |
+| GB/s on time | 2.48, 2.78, 2.58 | 2.47, 2.75, 2.47 |
+| Cores | 14.0, 13.7, 15.8 | 13.7, 14.6, 15.6 |
+| Median load, ms | 291, 309, 303 | 288, 327, 308 |
+| Waited, s | 113, 1, 3 | 21, 1, 13 |
+
+**The lower share fell on every seed, by 0.4, 1.4 and 4.3 points.** The older code missed on the first seed too, when the host was busy. The loss is loads that were cut short, most of all with blocks of 40 MB.
+The commit that caused it was not found. The busiest link is busier while the mean is no higher, which suggests a change in where hot blocks and their extra copies lie. The rule that ends a hopeless load at once could also cut more short. Neither was tested.
+
+Mooncake ran once here, at 25 a second on seed 9302, its worst at 22. It had **94.7** of LRU's hits and **94.8** of the bytes found, with 0.93 GB/s on time and a median load of 458 ms.
+So on these seeds its capacity lies between 22 and 25, by that one narrow miss. kvkeep's is under 72 and has no lower bound, so the ratio has none either.
+
+Blocks of 2 MB at 90 and 100, and four groups beside one, were not run after the tuning.
