@@ -26,7 +26,10 @@ With SmolLM2-135M, 16 samples now load 1,024 tokens and 23.6 MB, on one rank and
 | A save's NaN scan and canary | 3.0 to 3.3 | 0.51 to 0.73 |
 | The same in the study's script, whose tensors are tiny (one run) | 1.70, in 333 calls to torch | 0.085, in 3 |
 
-The old and new runs were interleaved, and some ran side by side. **The aim was 0.4 ms for each, and the step misses it.** So do the checks here, where half of their time is the reading of that MiB. No idle machine has run this.
+The old and new runs were interleaved, and some ran side by side. **The aim was 0.4 ms for each, and the step misses it.** So do the checks here, where half of their time is the reading of that MiB.
+
+With a release build at a load average of 1 to 2, three runs took **0.66, 0.63 and 0.60 ms** a step, and **0.43, 0.44 and 0.42 ms** for the checks. So the load was not the cause.
+The plan took 0.30 to 0.33 ms, and handing over, collecting and releasing the save 0.20 to 0.21. The scan took 0.26 to 0.28 ms for its MiB, and the canary 0.16.
 With eight heads a save has eight parts, and the canary is read after each: 0.4 to 0.47 ms, beside 0.7 ms for scanning 4 MiB.
 
 **Guessed wrongly: that the study had counted everything.** vLLM calls `allocate_slots` for each running request, and three of our wrappers sat on it. They took 0.59 ms a step. One plain wrapper now passes running requests straight on.
@@ -89,7 +92,10 @@ A fourth run, at a load average of 105 and with timers inside the plan, took 0.6
 | Counters | 0.05 |
 | Other calls | 0.04 |
 
-So one save's path takes 0.43 ms by itself, and 0.4 is out of reach at this load while each step has a save. No idle machine has run this.
+So one save's path takes 0.43 ms by itself, and 0.4 is out of reach at this load while each step has a save.
+
+With a release build at a load average of 1 to 2, three runs took **0.66, 0.63 and 0.60 ms** a step, and **0.43, 0.44 and 0.42 ms** for the checks. So the load was not the cause.
+The plan took 0.30 to 0.33 ms, and handing over, collecting and releasing the save 0.20 to 0.21. The scan took 0.26 to 0.28 ms for its MiB, and the canary 0.16.
 
 ## The streaming load
 
