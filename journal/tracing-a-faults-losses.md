@@ -85,7 +85,7 @@ Extras had only 5 to 6% of those three tenants' full cache. A [drain](copies-yie
 - **A roll that is not announced.** Some node is nearly always away. Of the 3.5 points, 2.6 were blocks that had never been loaded, or first within about a second before the load or since the roll began.
 - **An empty node with a slow link still makes a full cluster slower.** One of 100 Mbit/s joined four of 1 Gbit/s, under 30 loads and 10 saves a second, each of 4 MiB. In two runs, 300 to 400 MiB of it were taken or reserved within five seconds.
   Loads on time fell from 94 to 76%, and from 90 to 58%. By reading, its free room draws every put until its first backlog shows, and 120 to 140 MiB of new objects are more than its link can serve.
-  Letting a new disk's share rise only with the rate that it has shown might end that, and was not built.
+  Letting a new disk's share rise only with the rate that it has shown ends only part of that. See [B2600](bugs/b2600-an-empty-slow-node-takes-every-put.md).
 - Extras still add about half of the puts' bytes to the nodes' links below capacity.
 
 ## Wrong guesses

@@ -1,5 +1,7 @@
 """B2600. An empty node with a slow link joins a full cluster, and takes more new prompts than its link can serve.
 
+Light puts come first, which end its trial and show nothing of its link.
+
 --control: its link is as fast as the others'.
 """
 
@@ -53,6 +55,9 @@ def scene():
             late, megabits = cluster.node("64MiB"), FAST if CONTROL else SLOW
             shape(late, megabits)
             cluster.settle()
+            for n in range(1000):
+                client.save_prefix([f"light.{n}"], [BLOCK[:4096]])
+                time.sleep(0.015)
             new = range(100, 112)
             list(pool.map(save, new))
             taken, began = cluster.disk_of(late)["used"], now()

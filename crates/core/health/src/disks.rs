@@ -49,6 +49,8 @@ const WRITERS_PART: f64 = 1.0 / 8.0;
 const SHARE_WHEN_LATE: f64 = 1.0 / 16.0;
 /// So that it goes on being measured.
 const LEAST_SHARE: f64 = 1.0 / 256.0;
+/// Light traffic never lets a link show a good rate, so this many heartbeats with writes count as proof too. That is five seconds.
+const PROVING_HEARTBEATS: u8 = 25;
 /// In the order of [`Disk::parts`].
 const PARTS: [(&str, &str, &str); 4] = [
     ("drive_slow", "drive", "reads"),
@@ -81,6 +83,7 @@ struct Disk {
     reporters: [Option<(TenantId, ConnectionId)>; 2],
     late_heartbeats: Tally,
     parts: [Part; 4],
+    heartbeats_with_writes: u8,
 }
 
 /// Events that are a symptom when a disk has far more of them than the other nodes' disks.
@@ -143,6 +146,7 @@ impl DiskHealth {
         disk.late_heartbeats.this_period +=
             u32::from(disk.heard.replace(now).is_some_and(|at| now - at >= 2 * HEARTBEAT));
         disk.has_failed = drive == Health::Failed;
+        disk.heartbeats_with_writes = disk.heartbeats_with_writes.saturating_add(u8::from(load.write.moved > 0));
         let usual_rates = self.usual_rates.get(&catalog.namespace(number).mounted.owner).copied().unwrap_or_default();
         let gauges = [load.read, load.write, load.send, load.receive];
         for ((part, gauge), usual_rate) in disk.parts.iter_mut().zip(gauges).zip(usual_rates) {
@@ -188,6 +192,14 @@ impl DiskHealth {
     /// The part of its usual share of the puts that the disk should get.
     pub fn share(&self, disk: NamespaceNumber) -> f64 {
         self.ill.get(&disk).copied().filter(|_| !probe::broken(Guard::IllDisksGetLess)).unwrap_or(1.0)
+    }
+
+    /// Whether the disk's link may yet turn out to send far slower than the others of its pool.
+    pub fn is_unproven(&self, owner: Option<TenantId>, number: NamespaceNumber) -> bool {
+        let [_, _, usual_rate, _] = self.usual_rates.get(&owner).copied().unwrap_or_default();
+        let (rate, heartbeats) =
+            self.disks.get(&number).map_or((0, 0), |it| (it.parts[2].rate, it.heartbeats_with_writes));
+        heartbeats < PROVING_HEARTBEATS && (rate as f64) < usual_rate as f64 * FAR_SLOWER
     }
 
     pub fn is_slow(&self, disk: NamespaceNumber) -> bool {

@@ -123,6 +123,53 @@ fn new_nodes_among_full_ones_fill_faster_but_are_not_flooded() {
     }
 }
 
+/// Four full disks that have sent 100 MB/s, and an empty one that has just joined.
+fn an_empty_disk_joins_full_ones_that_are_read() -> Stage {
+    let mut stage = fleet(4, 1, 2000 * 4096, |_| {});
+    (0..4).for_each(|disk| stage.node(disk).load.send.moved = 100_000_000);
+    (0..10_000).for_each(|key| _ = stage.put(1 << 100 | key));
+    stage.pass_ms(2000);
+    stage.add_disk(4.into(), 2000 * 4096, 1 << 16);
+    stage
+}
+
+fn of_100_puts_to_the_new_disk(stage: &mut Stage) -> usize {
+    let keys = Vec::from_iter((0..100).map(|_| stage.fresh()));
+    keys.into_iter().filter(|&key| stage.put(key.into()).namespace == 4.into()).count()
+}
+
+/// B2600. An ordinary turn is 20 puts.
+#[test]
+fn an_empty_disk_takes_few_puts_until_its_link_has_shown_a_good_rate() {
+    let mut stage = an_empty_disk_joins_full_ones_that_are_read();
+    for (sent, puts) in [(0, 1..=12), (10_000_000, 1..=12), (50_000_000, 25..=100)] {
+        stage.node(4).load.send.moved = sent;
+        stage.pass_ms(1000);
+        let taken = of_100_puts_to_the_new_disk(&mut stage);
+        assert!(puts.contains(&taken), "{taken} puts after sending {sent} bytes a second");
+    }
+}
+
+#[test]
+fn an_empty_disk_that_nobody_reads_fills_faster_after_five_seconds_of_puts() {
+    let mut stage = an_empty_disk_joins_full_ones_that_are_read();
+    assert!(of_100_puts_to_the_new_disk(&mut stage) <= 12);
+    stage.node(4).load.write.moved = 4096;
+    stage.pass_ms(6000);
+    assert!(of_100_puts_to_the_new_disk(&mut stage) >= 25);
+}
+
+#[test]
+fn a_disk_that_nobody_reads_holds_back_eviction_while_the_cluster_first_fills() {
+    let mut stage = fleet(4, 1, 500 * 4096, |_| {});
+    (0..4).for_each(|disk| stage.node(disk).load.send.moved = 100_000_000);
+    (0..1400).for_each(|key| _ = stage.put(key));
+    stage.pass_ms(2000);
+    stage.add_disk(4.into(), 1500 * 4096, 1 << 16);
+    (1400..3000).for_each(|key| _ = stage.put(key));
+    assert_eq!(stage.master.status().totals.evicted, 0);
+}
+
 #[test]
 fn conversations_under_one_system_prompt_spread_evenly() {
     for length in [1, 6] {
