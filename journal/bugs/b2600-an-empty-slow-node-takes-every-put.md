@@ -10,7 +10,7 @@ By then it has been granted more new objects than its link can serve, and new ob
 **A wrong measurement.** That script shaped links by the nodes' listening ports. A node fetches copies over connections that it opens, so those passed its slow link at 100 MB/s.
 Most of the 300 to 400 MiB that it took came that way. With those connections shaped too, it takes 30 to 50 MiB in five seconds, and the dip is smaller and does not always come.
 
-**A rule that was tried, and is not in the product.** An empty disk that joins a full pool is on trial. It gets a quarter of an ordinary turn, and its room holds back no eviction.
+**A rule that was tried (9163c70f), and is not in the product.** An empty disk that joins a full pool is on trial. It gets a quarter of an ordinary turn, and its room holds back no eviction.
 The trial ends when it has sent at a quarter of the usual rate, has been written for five seconds, or the pool is not full without it. A cluster that is filling for the first time has no trials.
 
 Loads on time in the 20 s after the join, in percent, with the worst five seconds in brackets. Old and new ran side by side, as debug builds on a very busy machine. Before the join they were 90 to 98%.
